@@ -32,4 +32,15 @@ by the registered counts. Other tasks keep the former weights, and their bias. T
 **Open.** Beside a site without a budget, the weights are as before, and the example has .70 of its risk. Whole terms did no harm at three of six generated sites with ε = 3 (skill 84, 85). But one site's noise would then be up to four times that of
 any number of exact sites, in every rare task that it labels. That was not measured, so it was not adopted.
 
+**A later attempt** applied the rule of half the precision to tasks with exact sites too. Cells are before and after, over four seeds at round 10.
+
+| Sites | Skill ×1,000 | Mean error of the mean risk |
+|---|---|---|
+| The test's | 70, 80 | .30, .02 |
+| PhysioNet 2012: three exact of 1,000, and one of 500 at ε = 3 | 227, 235 | .01, .04 |
+| The same: two exact of 600, and three of 250 at ε = 8 | 176, 184 | .03, .05 |
+| `hospital`, readmission: three exact of 1,000, and one of 500 at ε = 3 | 99, 91 | .07, .09 |
+
+It passes the test, whose precision is just above half, and changes nothing below that. Where the sites are alike, one site's budget made the mean risk of all less accurate. It was not kept.
+
 **Test.** `test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget`. Its case with an exact site is an expected failure.

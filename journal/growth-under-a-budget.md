@@ -19,6 +19,6 @@ The sums of a grown site are scaled to its registered count, from which the roun
 
 Counting again after each change of the data was not built, because each count costs 5% of the whole budget.
 
-**Cost.** The encoder's gradient has 4% more noise. The plan still weighs a grown site by its registered count, until an edit of the budget has it counted again. A change within 3.5 standard errors is missed: that is about 45 subjects for one task in the first round at ε = 8.
+**Cost.** The encoder's gradient has 4% more noise. The plan still weighs a grown site by its registered count, until it is [counted again](growth-detector.md). A change within 3.5 standard errors is missed: that is about 45 subjects for one task in the first round at ε = 8.
 
 **Test.** `test_sites_train_as_if_their_current_data_had_been_counted`, whose norms were 27, 6.8 and 1.0 in place of 3.5.

@@ -16,6 +16,7 @@ This was rejected earlier because it redraws all noise, and comparisons could no
 **Cost.** One hash of the update's values. Two copies on different CPUs can differ in a last bit, and then have independent noise on the same data, as a repeated round has.
 
 **Tests.** `test_a_policy_edit_adds_no_new_noise_to_unchanged_terms`, `test_two_running_copies_with_different_data_have_different_noise` and `tests/model/test_noise_keys.py`.
+`tests/site/test_site_processes.py` repeats both cases with three `mtfed site run` processes of one seed, and fails with the former key.
 
 ## Open
 
@@ -27,3 +28,6 @@ An edit that changes the tasks changes the rows that the site draws. The remaini
 | The same noise on both estimates | Their difference would be exact |
 | Reusing the first update's terms | Nothing that was made under the former policy may leave, and the deltas depend on the forbidden task |
 | Declining the round | A round that needs the site waits for its deadline, and its repetition is a second estimate too |
+
+**A later attempt** drew each task's head sample by itself. The hourly task's terms were then bit-identical, but the training head's delta and the encoder's still differed by 1.1 and 1.3 times their norm, because all tasks share the local steps.
+It would pass the test and leave the second estimate, so it was not kept.

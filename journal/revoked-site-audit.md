@@ -17,4 +17,6 @@ Three sources that need no key were considered, and not built:
 | An export from the administrator | It has one manifest |
 | A backup | It covers every version, but gives a revoked party the models and the other sites' stored updates |
 
+With site processes, a site that was revoked after 8 versions held one manifest. `mtfed versions --site` still listed its updates for the administrator, and after a new invitation its audit covered all 8.
+
 **Test.** `test_a_revoked_site_can_audit_its_earlier_updates` is an expected failure.

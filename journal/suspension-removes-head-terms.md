@@ -18,4 +18,7 @@ Keeping the terms gains up to .02, and can destroy a head. It needs a check of t
 One such check was analysed, not built: keep the terms only while the site proves the smallest bound that a task can state, 16 per subject, which the factor 300 exceeds. But every update has an encoder segment, and the test's fault corrupts it whatever its weight.
 So the plan, the envelopes, the key holders' quorums and the manifest would all need members without that segment.
 
+That check was later emulated on three cohorts. It admitted correct terms in all 36 rounds, and gradients and deltas times 10 or 30 in none. Keeping correct terms raised the rare task's AUROC by .006, .010 and .039, and the other scores by at most .008.
+So the check works, and what remains is the change of four formats and of the key holders' release rule. That was not built.
+
 **Test.** `test_the_heads_keep_the_data_of_a_site_whose_fault_is_only_in_the_encoder`, an expected failure.

@@ -20,3 +20,7 @@ A first version had a series for each task, and counted all tasks. An independen
 **Cost.** 5% of the budget for each count, and so one update of the default 10 for the first. A rewrite of unchanged labels counts too, because a test of their contents would reveal a new subject. Labels that arrive after the first change wait for the eighth, or for an edit of the budget. The ledger has the new fields `label_fingerprints` and `label_change_count`.
 
 **Tests.** `tests/site/test_recounts.py`.
+
+## Replaced
+
+[A private test of the counts](growth-detector.md) now decides when to count again.

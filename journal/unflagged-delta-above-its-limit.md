@@ -20,6 +20,7 @@ A fault inside a training head's steps was clipped without a flag at any size. V
 
 **Fix.** The site bounds the steps by the triangle inequality, from each batch's errors and embeddings and from the plan's rate, and flags a delta above that bound. No correct site can exceed it.
 At six sites, a rate that is 100 to 1,000 times too high is flagged, 30 times is only clipped, and up to 20 times is within the limit.
+With six site processes, one of them patched to 300 times the rate, only that site was flagged, in all 6 rounds, and the alert named it.
 
 **Test.** `test_a_fault_inside_the_steps_of_the_training_heads_is_flagged`.
 
