@@ -268,12 +268,11 @@ def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_priva
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 5% too low")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the noise moves the mean risk by about 10%")
 def test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget(
     compute_small_site_ratios,
 ):
-    assert compute_small_site_ratios() == pytest.approx([1] * 6, abs=0.2)
-    assert np.mean(compute_small_site_ratios()) == pytest.approx(1, abs=0.06)
+    assert compute_small_site_ratios() == pytest.approx([1] * 6, abs=0.06)
 
 
 def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):
