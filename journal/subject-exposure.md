@@ -305,3 +305,16 @@ The local step, the heads' sums and the division of the noise have changed, and 
 
 The rare task is unchanged, and still misses .67. No single sum exposes it: the best has .69, and their combination .79. The rows with 24 targets have a standard error of about .05, so neither the fall of the first nor the rise of the
 last is established. Earlier runs gave .66 for the last. No new protection was tried. `tests/learning/test_exposure.py` is the expected failure.
+
+## Releases 0.4.2 and 0.4.3
+
+The same cohort and command, one run each. The second has [the wider noise of some sums](sums-beyond-their-noise.md) and the decay of the input layer. The observer does not read the cross-validation sums.
+
+| Subject | 0.4.2 | 0.4.3 | Control, 0.4.3 |
+|---|---|---|---|
+| The only positive among 72 subjects | .67 / .77 | .62 / .77 | .57 / .58 |
+| A positive of a task at 7 sites | .75 / .75 | .70 / .71 | .57 / .57 |
+| A regression outlier, 8 targets | .70 / .73 | .72 / .83 | .63 / .72 |
+| The only positive among 12 validation subjects | .56 / .53 | .64 / .61 | .45 / .53 |
+
+The rare task still misses .67. One run does not establish its fall, nor do 8 targets the outlier's rise.
