@@ -13,6 +13,9 @@
 | Take a site's update in a round with the task for its answer | Not built. It needs no new field, but every added task would miss its first round, and a site that is too slow to deliver would never answer |
 | Wait only for running sites | Not built. A crash would still lower the quorum |
 
-**Cost.** A task of 7 sites waits while more than 3 others have been absent since it was added, until they return or `exclude-absent` runs. Sites must upgrade, for the capability bit 8. A site without any other task counts only once it registers, like one that enrolls late.
+**An independent check** found that this caused a halt. A running site whose only task had been dropped declined for having no task, and so never registered a check. It then counted toward the encoder's quorum too. A site now registers every task that its last read of the data covered,
+and an unchecked task counts only toward its head. The same check found that a task which is dropped and added again still trained on 4 of 7 sites, so it is now checked again.
 
-**Test.** `test_an_added_task_counts_the_sites_that_have_not_looked_for_its_labels`.
+**Cost.** A task of 7 sites waits while more than 3 others have been absent since it was added, until they return or `exclude-absent` runs. Sites must upgrade, for the capability bit 8. A site that has never had a task counts only once it registers, like one that enrolls late.
+
+**Tests.** `test_an_added_task_counts_the_sites_that_have_not_looked_for_its_labels`, and the three that follow it.

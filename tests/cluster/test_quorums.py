@@ -1,10 +1,16 @@
 """Without the administrator, only a site's own withdrawal of a task lowers a quorum, and only that task's."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from mtfed.coordinator.cluster.changes import create_settings_record
+from mtfed.coordinator.cluster.quorums import compute_next_quorums
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.settings import Settings
 from mtfed.simulation.cluster import run_cluster
 from mtfed.site.configuration import Policy
+from mtfed.storage.records import SettingsRecord, SiteRecord
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 from tests.admin.federation import write_federation
 from tests.coordinator.clusters import apply_settings, train_until
@@ -146,3 +152,47 @@ async def test_an_added_task_counts_the_sites_that_have_not_looked_for_its_label
         assert (await cluster.admin.get_status()).tasks["added"].quorum == head.quorum
         await apply_settings(cluster)
         assert (await cluster.admin.get_status()).tasks["added"].quorum == head.quorum - 1
+
+
+@pytest.mark.parametrize("is_added_again", [False, True])
+async def test_a_site_whose_tasks_were_dropped_counts_only_while_it_is_down(tmp_path, is_added_again):
+    """Sites a and b have only the added task, and c to e only the dropped ones."""
+    write_dataset(tmp_path / "added", tasks=("added",))
+    write_dataset(tmp_path / "dropped", tasks=TASKS)
+    async with run_cluster(write_federation(tmp_path), tmp_path / "run", replica_count=1) as cluster:
+        await cluster.admin.pause_training()
+        await cluster.add_sites(
+            dict.fromkeys("ab", tmp_path / "added") | dict.fromkeys("cde", tmp_path / "dropped")
+        )
+
+        async def replace_tasks(name):
+            async def have_sites_answered():
+                task = (await cluster.admin.get_status()).tasks[name]
+                return task.site_count == 2 * (name == "added") and "looked for" not in (task.advice or "")
+
+            await apply_settings(cluster, tasks={name: TaskSettings(type="binary")})
+            await wait_until(have_sites_answered)
+
+        await replace_tasks("added")
+        if is_added_again:
+            await replace_tasks("unlabelled")
+            for site_id in "cde":
+                await cluster.sites[site_id].kill()
+        await apply_settings(cluster, tasks={"added": TaskSettings(type="binary")})
+        assert await get_quorums(cluster) == (4 if is_added_again else 2,)
+
+
+def test_an_unchecked_task_does_not_raise_the_encoder_quorum():
+    record = SettingsRecord(
+        settings=Settings(tasks={"added": TaskSettings(type="binary")}), added_tasks=("added",)
+    )
+    sites = dict.fromkeys("abc", SiteRecord(label_counts={"added": 50}))
+    sites |= dict.fromkeys("defg", SiteRecord(label_counts={"dropped": 50}))
+    quorums = compute_next_quorums(sites, record, SimpleNamespace(quorums=None))
+    assert (quorums.encoder, quorums.heads) == (2, {"added": 5})
+
+
+def test_a_task_that_returns_is_checked_again():
+    tasks = {"returning": TaskSettings(type="binary")}
+    record = SettingsRecord(settings=Settings(tasks={"other": tasks["returning"]}), removed_tasks=tasks)
+    assert create_settings_record(record, Settings(tasks=tasks)).added_tasks == ("returning",)

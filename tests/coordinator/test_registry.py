@@ -53,3 +53,14 @@ async def test_a_relation_can_be_declared_for_an_existing_task(start_cluster):
     tasks["mortality"] = replace(tasks["mortality"], related={max(tasks): 0.7})
     await apply_settings(cluster, tasks=tasks)
     assert (await cluster.admin.get_status()).settings.tasks == tasks
+
+
+async def test_a_site_that_misses_the_removal_of_a_task_learns_of_its_return(start_cluster):
+    cluster = await start_cluster(site_count=1)
+    await cluster.sites["site-000"].kill()
+    async with connect_site(cluster.sites["site-000"].state) as client:
+        before = await client.get_federation()
+        await apply_settings(cluster, tasks={"mortality": before.tasks["mortality"]})
+        await apply_settings(cluster, tasks=before.tasks)
+        response = await client.call_endpoint(site_api.POLL, site_api.PASSIVE_POLL)
+        assert before.tasks_hash != response.tasks_hash == (await client.get_federation()).tasks_hash

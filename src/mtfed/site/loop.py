@@ -83,6 +83,8 @@ class _SiteLoop:
         self._masking_guard = MaskingGuard(state)
         self._ledger_file = LedgerFile(state.ledger_path)
         self._trainers = TrainerCache(state, self._ledger_file)
+        self._admission_tasks: set[str] = set()
+        """The federation's tasks when the trainers' admission was decided. A failure can keep an old one."""
         self._recorder = ActivityRecorder(state)
         self._calibration = CalibrationMonitor(self._recorder, progress)
         self._participation = Participation(
@@ -280,6 +282,7 @@ class _SiteLoop:
         self._progress.enter_phase(Phase.LOADING, "a read of its data directory")
         start_time = time.monotonic()
         is_retry_due = start_time >= self._load_retry_time
+        previous_admission = self._trainers.admission
         try:
             trainer = await run_computation(
                 lambda: self._trainers.get_trainer(
@@ -292,6 +295,8 @@ class _SiteLoop:
         except DeclineError as error:
             self._trainer_failure, now = error, time.monotonic()
             self._load_retry_time = max(self._load_retry_time, now + _LOAD_RETRY_FACTOR * (now - start_time))
+        if self._trainers.admission is not previous_admission:
+            self._admission_tasks = set(federation.tasks)
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
         if not await claim_counts(self._client, self._ledger_file):
             self._trainers = TrainerCache(self._state, self._ledger_file)
@@ -317,10 +322,7 @@ class _SiteLoop:
         registration = replace(
             registration,
             excluded_tasks=registration.excluded_tasks | withdrawn_tasks,
-            # After a failure, `admission` can be that of an earlier list of tasks.
-            checked_tasks=self._registration.checked_tasks
-            if self._trainer_failure
-            else federation.added_tasks,
+            checked_tasks=tuple(task for task in federation.added_tasks if task in self._admission_tasks),
         )
         spending = self._ledger_file.get_spending()
         if registration != self._registration or spending not in (None, self._spending):

@@ -80,7 +80,7 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     removed_tasks: dict[Name, TaskSettings] = {}
     """Their heads stay in the model, so they can return only with the same type and scaling."""
     added_tasks: tuple[Name, ...] | UnsetType = UNSET
-    """The tasks that an `admin apply` has added. See `SiteRecord.checked_tasks`."""
+    """The current tasks that an `admin apply` has added, or added again. See `SiteRecord.checked_tasks`."""
     migration_hash: Digest | UnsetType = UNSET
     """The migration that the leader commits before it opens another round."""
     has_discarded_migration: bool | UnsetType = UNSET
@@ -88,8 +88,9 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     retraining_count: Count | UnsetType = UNSET
     """Raised by each `admin retrain`. A round that finds another value in its cycle starts a new cycle."""
 
-    def list_current_added_tasks(self) -> tuple[str, ...]:
-        return tuple(task for task in self.added_tasks or () if task in self.settings.tasks)
+    def hash_tasks(self) -> Digest:
+        """Return `PollResponse.tasks_hash`. It covers `added_tasks`, which a site must fetch too."""
+        return hash_bytes(encode((self.settings.tasks, self.added_tasks or ())))
 
 
 class RoundState(enum.StrEnum):
@@ -155,7 +156,7 @@ class CommandRecord(Struct, frozen=True, kw_only=True):
 class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
-    """This and the next four fields keep the entries of removed tasks, so they have no maximum length."""
+    """This and the next three fields keep the entries of removed tasks, so they have no maximum length."""
     noisy_counts: dict[Name, PositiveCount] = {}
     excluded_tasks: dict[Name, ExclusionReason] = {}
     masked_only_tasks: tuple[Name, ...] = ()
@@ -227,14 +228,13 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         }
 
     def select_tasks(self, tasks: Container[str]) -> Self:
-        """Return a copy whose registration has only `tasks`."""
+        """Return a copy whose registration has only `tasks`, apart from `checked_tasks`."""
         return replace(
             self,
             label_counts={task: count for task, count in self.label_counts.items() if task in tasks},
             noisy_counts={task: count for task, count in self.noisy_counts.items() if task in tasks},
             excluded_tasks={task: reason for task, reason in self.excluded_tasks.items() if task in tasks},
             masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in tasks),
-            checked_tasks=tuple(task for task in self.checked_tasks if task in tasks),
             miscalibrated_tasks={
                 task: flag for task, flag in self.miscalibrated_tasks.items() if task in tasks
             },

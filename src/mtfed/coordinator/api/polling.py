@@ -9,7 +9,6 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
-from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
@@ -84,7 +83,7 @@ class Polling:
             masking=None if assignment else masking,
             masked_only_tasks=registered.masked_only_tasks,
             task_names=tuple(federation.tasks),
-            tasks_hash=hash_bytes(encode(federation.tasks)),
+            tasks_hash=view.settings.hash_tasks(),
             budget_spending=registered.budget_spending,
             label_counts=registered.label_counts,
             excluded_tasks=registered.excluded_tasks,

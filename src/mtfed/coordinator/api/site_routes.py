@@ -24,7 +24,7 @@ from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode, encode, hash_bytes
+from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -166,7 +166,7 @@ class SiteRoutes:
             definition=self._history.definition,
             specification=specification,
             tasks=self._view.settings.settings.tasks,
-            tasks_hash=hash_bytes(encode(self._view.settings.settings.tasks)),
+            tasks_hash=self._view.settings.hash_tasks(),
             is_suspended=record.is_suspended,
             trial_training=self._view.settings.settings.training if is_excluded else None,
             trial_tasks=site_settings.tasks if site_settings else None,
@@ -178,7 +178,7 @@ class SiteRoutes:
             allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
             noisy_counts=record.noisy_counts,
             checked_tasks=record.checked_tasks,
-            added_tasks=self._view.settings.list_current_added_tasks(),
+            added_tasks=self._view.settings.added_tasks or (),
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
             is_spending_outdated=record.is_spending_outdated,

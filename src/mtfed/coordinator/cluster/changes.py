@@ -103,7 +103,7 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
         if old_task.list_forbidden_changes(settings.tasks.get(name, old_task)):
             raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
     removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
-    added_tasks = (settings.tasks.keys() - known_tasks.keys()).union(old.added_tasks or ())
+    added_tasks = settings.tasks.keys() - (old.settings.tasks.keys() - (old.added_tasks or ()))
     return replace(
         old,
         settings=settings,

@@ -4,7 +4,8 @@ A default quorum follows the sites that count toward it: its members, and those 
 administrator last had the quorums recomputed. A site is lost if it is revoked or suspended, or has stopped
 registering the task without a reason. One that gives a reason stops counting, and nothing else changes.
 
-Each of those sites also counts toward an added task until it has checked whether it has labels for it.
+A site with any task, even a removed one, also counts toward an added task's head until it has checked
+whether it has labels for it.
 """
 
 from collections.abc import Mapping
@@ -17,7 +18,7 @@ from mtfed.storage.records import RoundRecord, SettingsRecord, SiteRecord
 def list_unchecked_tasks(site: SiteRecord, record: SettingsRecord) -> list[str]:
     """Return the added tasks of which it is unknown whether `site` has labels."""
     known_tasks = {*site.checked_tasks, *site.label_counts, *site.excluded_tasks}
-    return [task for task in record.list_current_added_tasks() if task not in known_tasks]
+    return [task for task in record.added_tasks or () if task not in known_tasks]
 
 
 def list_unchecked_sites(sites: Mapping[str, SiteRecord], record: SettingsRecord) -> dict[str, list[str]]:
@@ -67,7 +68,15 @@ def compute_next_quorums(
 
     def compute_counted_quorums(floors: Quorums | None, *, counts_undated_losses: bool) -> Quorums:
         counted_tasks = select_counted_tasks(sites, record, counts_undated_losses=counts_undated_losses)
-        return compute_quorums(record.settings, counted_tasks, floors)
+        encoder_sites = {
+            site_id: tasks
+            for site_id, tasks in counted_tasks.items()
+            if tasks.keys() - list_unchecked_tasks(sites[site_id], record)
+        }
+        return Quorums(
+            encoder=compute_quorums(record.settings, encoder_sites, floors).encoder,
+            heads=compute_quorums(record.settings, counted_tasks, floors).heads,
+        )
 
     floors, former = None, previous.quorums
     if former is not None and previous.settings_generation == record.generation:

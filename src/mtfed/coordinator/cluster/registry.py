@@ -89,7 +89,6 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             noisy_counts=request.noisy_counts,
             excluded_tasks=request.excluded_tasks,
             masked_only_tasks=tuple(request.label_counts.keys() & request.masked_only_tasks),
-            checked_tasks=tuple(set(request.checked_tasks)),
             miscalibrated_tasks=request.miscalibrated_tasks,
         ).select_tasks(settings.settings.tasks)
         return replace(
@@ -97,7 +96,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             noisy_counts=kept.noisy_counts | sent.noisy_counts,
             excluded_tasks=kept.excluded_tasks | sent.excluded_tasks,
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
-            checked_tasks=tuple(sorted(kept.checked_tasks + sent.checked_tasks)),
+            checked_tasks=tuple(sorted(settings.settings.tasks.keys() & request.checked_tasks)),
             miscalibrated_tasks=sent.miscalibrated_tasks,
             noise_scope=request.noise_scope,
             allows_reduced_encoder_noise=request.allows_reduced_encoder_noise,
