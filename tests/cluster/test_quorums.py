@@ -196,3 +196,25 @@ def test_a_task_that_returns_is_checked_again():
     tasks = {"returning": TaskSettings(type="binary")}
     record = SettingsRecord(settings=Settings(tasks={"other": tasks["returning"]}), removed_tasks=tasks)
     assert create_settings_record(record, Settings(tasks=tasks)).added_tasks == ("returning",)
+
+
+async def test_a_site_without_any_task_counts_toward_an_added_one_until_it_is_excluded(tmp_path):
+    write_dataset(tmp_path / "running", tasks=(*TASKS, "added"))
+    write_dataset(tmp_path / "crashed", tasks=("added",))
+    path = write_federation(tmp_path, last_version=1)
+    async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
+        await cluster.add_sites(
+            dict.fromkeys("ab", tmp_path / "running") | dict.fromkeys("cd", tmp_path / "crashed")
+        )
+        await cluster.wait_for_version(1)
+        for site_id in "cd":
+            await cluster.sites[site_id].kill()
+        await apply_settings(cluster, tasks={"added": TaskSettings(type="binary")})
+        assert await get_quorums(cluster) == (3,)
+
+        async def are_sites_absent():
+            return all([(await get_site_status(cluster.admin, item)).outcome == "absent" for item in "cd"])
+
+        await wait_until(are_sites_absent)
+        await run_command("admin", "exclude-absent", "--admin-directory", cluster.admin_directory)
+        assert await get_quorums(cluster) == (2,)

@@ -42,11 +42,13 @@ async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
 def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
     """Withdraw the sites' label counts, and have the next round compute its quorums anew."""
     generation = view.settings.generation
-    puts = {
-        SITE_PREFIX + site_id: encode(view.sites[site_id].replace_label_counts({}, generation))
-        for site_id in site_ids
-        if view.sites[site_id].label_counts
-    }
+
+    def exclude_site(site: SiteRecord) -> SiteRecord:
+        if site.label_counts:
+            return site.replace_label_counts({}, generation)
+        return replace(site, checked_tasks=view.settings.added_tasks or ())  # It counted only toward those.
+
+    puts = {SITE_PREFIX + site_id: encode(exclude_site(view.sites[site_id])) for site_id in site_ids}
     puts[SETTINGS_KEY] = encode(replace(view.settings, generation=generation + 1))
     # A site's name is in its write, its condition and the command's result.
     size = sum(3 * len(key.encode()) + len(value) + _KEY_OVERHEAD_SIZE for key, value in puts.items())

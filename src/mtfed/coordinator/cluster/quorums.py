@@ -4,8 +4,8 @@ A default quorum follows the sites that count toward it: its members, and those 
 administrator last had the quorums recomputed. A site is lost if it is revoked or suspended, or has stopped
 registering the task without a reason. One that gives a reason stops counting, and nothing else changes.
 
-A site with any task, even a removed one, also counts toward an added task's head until it has checked
-whether it has labels for it.
+An enrolled site that is not excluded also counts toward an added task's head until it has checked whether
+it has labels for it.
 """
 
 from collections.abc import Mapping
@@ -51,7 +51,8 @@ def select_counted_tasks(
                 if site.loss_generations.get(task, default_generation) == record.generation
             ),
         ]
-        return tasks and [*tasks, *list_unchecked_tasks(site, record)]
+        can_join = site.public_key is not None and not (site.has_departed or lost_tasks)
+        return [*tasks, *list_unchecked_tasks(site, record)] if tasks or can_join else []
 
     counted_tasks, _ = select_members(
         record.settings,
