@@ -65,6 +65,13 @@ def test_a_row_whose_outcome_is_unknown_is_scored(export_directory, tmp_path, kn
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
 
 
+def test_a_task_without_local_labels_has_the_same_rows_when_selected_alone(export_directory, tmp_path):
+    model = mtfed.load_model(export_directory)
+    directory = write_meds(tmp_path, EVENTS, {"stay": LABELS["stay"]})
+    expected = model.predict(directory).filter(task="death")
+    assert_frame_equal(model.predict(directory, tasks=["death"]), expected)
+
+
 def test_a_row_without_events_is_marked(export_directory, tmp_path):
     with pytest.warns(DataWarning, match="2 of 100 rows have no event"):
         predictions = mtfed.load_model(export_directory).predict(write_meds(tmp_path, EVENTS[4:], LABELS))

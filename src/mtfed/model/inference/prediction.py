@@ -82,14 +82,15 @@ class Predictor:
         """Return one row per subject, prediction time and task of `tasks` (default: all).
 
         The subjects and times come from the Parquet file `index_path`, else from the label files of
-        `tasks`, else from each subject's last event. The columns are `subject_id`,
-        `original_subject_id`, `prediction_time`, `task`, `prediction` (a probability, or a value in
-        the label's unit), `label` (null if unknown), `is_stale` and `has_events` (false if the subject has
-        no event of the schema). A recalibrated export adds `is_recalibrated`.
+        `tasks`, else from those of the model's other tasks, else from each subject's last event.
+        The columns are `subject_id`, `original_subject_id`, `prediction_time`, `task`, `prediction` (a
+        probability, or a value in the label's unit), `label` (null if unknown), `is_stale` and `has_events`
+        (false if the subject has no event of the schema). A recalibrated export adds `is_recalibrated`.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         if index_path is None and (
             labelled := self._select_labelled_tasks(directory, self.select_tasks(tasks))
+            or self._select_labelled_tasks(directory, self.tasks)
         ):
             features = self.export.definition.features
             dataset = load_dataset(
