@@ -118,9 +118,10 @@ def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: i
     state, new_task = base.learning_state, TaskState(warmup_round_count=warmup_round_count)
     if (age := _get_restart_age(cycle, base.version)) in (0, 1):
         tasks = dict.fromkeys(state.tasks or (), new_task)
-        for task, head in base.heads.items():
+        changed_versions = {task: head.changed_version for task, head in base.heads.items()}
+        for task, changed_version in (state.removed_heads | changed_versions).items():
             # A head changes only with its quorum, so one that has missed the reset round is cleared later.
-            if age and 0 < head.changed_version <= cycle.base_version:
+            if age and 0 < changed_version <= cycle.base_version:
                 tasks[task] = TaskState(is_diverged=True)
         return replace(state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET)
     if cycle.base_version != base.version:

@@ -344,12 +344,8 @@ def _has_stale_head(base: Manifest) -> bool:
 
 def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:
     """Return `RoundPlan.untrained_tasks` for a round on `base` that has the learning state `state`."""
-    diverged_tasks = list_diverged_tasks(state)
-    return tuple(
-        task
-        for task, head in base.heads.items()
-        if head.is_untrained or head.is_below_minimum or task in diverged_tasks
-    )
+    tasks = [task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum]
+    return tuple(dict.fromkeys([*tasks, *list_diverged_tasks(state)]))
 
 
 def get_member(plan: RoundPlan, site_id: str) -> Member:

@@ -1,0 +1,33 @@
+"""A task that is removed and added again."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mtfed.protocol.learning import CycleReason
+from tests.learning.linear_sites import finish_cycle
+from tests.learning.test_stability import TASKS, compute_lowest_r2, create_validating_sites
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def test_a_task_that_was_removed_during_a_divergence_cycle_returns_with_a_cleared_head(tmp_path):
+    federation, generator = create_validating_sites(tmp_path), np.random.default_rng(0)
+    for _ in range(4):
+        settings = federation.run_round().settings
+    model = federation.model
+    heads = {task: generator.normal(0, 100, len(head)).astype("f4") for task, head in model.heads.items()}
+    encoder = model.encoder + generator.normal(0, 3, len(model.encoder)).astype(np.float32)
+    federation.model = dataclasses.replace(model, encoder=encoder, heads=heads, training_heads=heads)
+    finish_cycle(federation)
+    federation.apply_settings(replace(settings, tasks=dict(list(TASKS.items())[2:])))
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    federation.apply_settings(settings)
+    idle_tasks = federation.open_round().untrained_tasks
+    finish_cycle(federation)
+    assert compute_lowest_r2(federation) > 0.75
+    assert idle_tasks == tuple(TASKS)[:2]
