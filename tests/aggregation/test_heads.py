@@ -244,10 +244,10 @@ def test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak(label_count, min
     assert 1 - squared_error / labels.var() > minimum_skill
 
 
-def iterate_noisy_heads(embeddings, labels, rows_per_subject=1):
-    """Yield the head for 8 draws of the noise of 180 sites. Any 30 add all of it, so it is 6 times that."""
+def iterate_noisy_heads(embeddings, labels, rows_per_subject=1, *, draw_count=8):
+    """Yield a head for each draw of the noise of 180 sites. Any 30 add all of it, so it is 6 times that."""
     first_rows = embeddings[::rows_per_subject], labels[::rows_per_subject]
-    for seed in range(8):
+    for seed in range(draw_count):
         federation, _ = create_federation({"task": BINARY}, [split_rows(first_rows, 180)])
         generator, error_generator = np.random.default_rng(seed), np.random.default_rng([seed, 1])
         for _ in range(12):
@@ -274,12 +274,21 @@ def iterate_noisy_heads(embeddings, labels, rows_per_subject=1):
         yield fresh.head
 
 
-def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task():
+@pytest.mark.parametrize(
+    "draw_count",
+    [
+        8,
+        pytest.param(
+            96, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="its RMS is 0.44")
+        ),
+    ],
+)
+def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task(draw_count):
     embeddings, _ = draw_rows(BINARY, 1800, seed=1)
     labels = np.float64(np.arange(1800) % 120 == 0)
     ratios = [
         expit(embeddings @ head[:-1] + head[-1]).mean() / labels.mean()
-        for head in iterate_noisy_heads(embeddings, labels)
+        for head in iterate_noisy_heads(embeddings, labels, draw_count=draw_count)
     ]
     assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
 

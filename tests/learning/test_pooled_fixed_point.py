@@ -119,11 +119,25 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
-def test_a_site_with_a_high_risk_that_misses_the_last_round_hardly_moves_the_mean(tmp_path):
+@pytest.mark.parametrize(
+    "missed_round_count",
+    [
+        1,
+        pytest.param(
+            6,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="the bias fits the other sites"
+            ),
+        ),
+    ],
+)
+def test_a_site_with_a_high_risk_that_misses_the_last_round_hardly_moves_the_mean(
+    tmp_path, missed_round_count
+):
     datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
     datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
     federation = create_federation(tmp_path, {"a": BINARY}, datasets)
-    for _ in range(13):
+    for _ in range(14 - missed_round_count):
         federation.run_round()
     ratio = compute_mean_ratio(federation, "a", datasets)
     finish_cycle(federation, absent_sites={"site-00"})
