@@ -308,3 +308,13 @@ def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypa
     holdout = create_rows(3000, labels, seed=1000)
     risks = predict_means(federation, "death", holdout)
     assert holdout.labels["death"][risks > 0.9].mean() > 0.9
+
+
+def test_several_labels_without_any_signal_end_level_with_a_constant(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 200)
+    labels = dict.fromkeys("abcd", lambda values, generator: generator.random(len(values)) < 0.4)
+    datasets = [create_rows(550, labels, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY), datasets)
+    finish_cycle(federation)
+    holdout = create_rows(3000, labels, seed=1000)
+    assert np.mean([compute_skill(federation, task, holdout) for task in labels]) > -0.04

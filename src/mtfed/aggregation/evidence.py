@@ -27,6 +27,8 @@ _AVERAGED_NOISE_FACTOR = 0.6
 """About the part of a sum's noise that its running mean has after three rounds."""
 _MEMORIZED_EVIDENCE = 15
 """A task without any signal ends a cycle with about this training evidence, plus 1/2 for each code."""
+_FULL_STEP_FACTOR = 0.5
+"""From this `RoundPlan.step_factor` on, all of the other tasks' weight counts as trained features."""
 _NONLINEAR_EVIDENCE_GAIN = 6
 """Training evidence beyond that counts this many times, because a linear predictor can miss all of it."""
 
@@ -72,8 +74,9 @@ def update_cross_validation(
         for value in (max(correlation - error, 0), max(correlation, 0) + error)
     )
     training_evidence = _measure_training_evidence(plan, task, state)
-    # The features that other tasks train hold none of this task's labels.
-    surplus = training_evidence - plan.task_weights[task] * (_MEMORIZED_EVIDENCE + code_count / 2)
+    # The features that other tasks train hold none of this task's labels. Limited tasks train few features.
+    other_weight = min(plan.step_factor / _FULL_STEP_FACTOR, 1) ** 2 * (1 - plan.task_weights[task])
+    surplus = training_evidence - (1 - other_weight) * (_MEMORIZED_EVIDENCE + code_count / 2)
     maximum = max(maximum, _NONLINEAR_EVIDENCE_GAIN * surplus)
     return CrossValidation(
         covariance_sum=covariance,
