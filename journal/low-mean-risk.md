@@ -51,4 +51,19 @@ The gain beyond the head's rate now fades as a few percent of the subjects are a
 With 500 subjects of a long tail, the noise moves the mean by 8% (standard deviation). One subject can be that much of it, and the noise must hide that subject: even an even average of 12 rounds leaves 5% (calculated).
 The rest of the bias at ε = 3 had [another cause](budget-ignored-small-sites.md).
 
+**Further attempts at absences.** None was kept, because each harmed another case. Cells are predicted over observed on all sites' rows, as the mean of three or four seeds. Unless stated, a tenth of the subjects is absent.
+
+| Absence | Now | Fading by the root of the squared shares | The same, and forgetting a long absence | Subtracting the error's jump when an absence starts |
+|---|---|---|---|---|
+| The first cohort: one site, for the whole cycle | .84 | .84 | .94 | |
+| The same from round 8 | .83 | .83 | .91 | **.78** |
+| The same, with a random 2 of 20 sites | .88 | .88 | .89 | |
+| A site with most positives, in the last round | .91 | .91 | .91 | .99 |
+| In the last 3 rounds | .74 | .74 | .72 | .85 |
+| In the last 6 rounds | .60 | | | .82 |
+| Ten small sites with most positives, in the last round | .91 | **.78** | **.78** | |
+| A fifth of 1,500 like subjects, from round 9 (lowest seed) | .91 | | | **.77** |
+
+The sums cannot tell the encoder's drift from an absent site's other prevalence. The sixth row is a further expected failure: the head fits the sites that deliver, and a `return` cycle needs 25% more labels.
+
 **Tests.** In `tests/learning/test_pooled_fixed_point.py`: the interaction, the site that misses the last round, the strong outcomes under a large budget, and the long tail without masks. The long tail's noise is an expected failure there.

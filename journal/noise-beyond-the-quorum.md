@@ -25,4 +25,5 @@ So a better step on these sums cannot close the gap, and only less noise could. 
 **More damping** was tried for the head with 30 positives, with six seeds at 1064dc6. Its largest falls were .056 and .033, and its mean .022. Four times the noise's damping gave .041, .018 and .012, but cost a strong hourly outcome
 with 120 or 200 stays .025 of skill. A head rate of 0.4 times gave .018, .014 and .010. Neither meets the test's .01, so neither was kept. Over ten seeds the mean fall is .016, against .008 in release 0.4.1, with other draws of the noise.
 
-**Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`.
+**Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`. Its limit of .4 holds for its 8 draws (.33), but not on average: over 192, the logarithm of predicted over observed has a mean of .00 and an RMS of .44.
+So the test with 96 draws is an expected failure.

@@ -53,7 +53,10 @@ Cells are means of three seeds that chose no constant. The padded PhysioNet coho
 
 - With site processes, the tester's outcome rose from -.244 to .285, and on another seed from -.062 to .302. An upgrade from 0.4.2 and one `admin retrain` took the latter to .332.
 - With that few subjects, a cycle can miss a purely U-shaped signal. The first of those seeds lost it (R² .61 to -.01) and the second gained it (.26 to .71). Over 20 such federations in process, the mean R² is .530 before and .533 after.
-- On one seed each, "40m" gained .005 and .02, and five sites with ε = 8 lost .005. A federation with at most 40 codes has the same steps as before.
+- Over eight cycles on one seed, discharge with 2,000 sparse subjects fell from 147 to -144 before, and from 188 to 150 after.
+- With 500 sparse subjects, further cycles now cost more. After six, the length of stay has **299** against 350, on three seeds. Half or a quarter of the decay in later cycles, or a floor on the matrix's norm, let the moderate outcome fall again, to 56, -23 and -82. The step factor's square in later cycles only delayed the loss.
+- "40m", on one seed: the strong outcome rose from -29 to 228, and padded mortality from 191 to 261. At ε = 8, five tasks changed by -10 to +7.
+- `hospital` at 240 sites has the decay only in its first round, and a mean score of .823 before and after. A federation with at most 40 codes has the same steps as before.
 
 **Not fixed.** A custom or pretrained encoder has no input decay. On the padded PhysioNet 2012, an MLP with LayerNorm ended at -.13, and at -.06 with that decay on its first matrix, which lowered two generated outcomes by .03.
 With 40 codes and 1,200 subjects, a moderate outcome still ends far below its best. Both are expected failures.
