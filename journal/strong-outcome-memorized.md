@@ -53,10 +53,23 @@ Cells are means of three seeds that chose no constant. The padded PhysioNet coho
 
 - With site processes, the tester's outcome rose from -.244 to .285, and on another seed from -.062 to .302. An upgrade from 0.4.2 and one `admin retrain` took the latter to .332.
 - With that few subjects, a cycle can miss a purely U-shaped signal. The first of those seeds lost it (R² .61 to -.01) and the second gained it (.26 to .71). Over 20 such federations in process, the mean R² is .530 before and .533 after.
-- Over eight cycles on one seed, discharge with 2,000 sparse subjects fell from 147 to -144 before, and from 188 to 150 after.
-- With 500 sparse subjects, further cycles now cost more. After six, the length of stay has **299** against 350, on three seeds. Half or a quarter of the decay in later cycles, or a floor on the matrix's norm, let the moderate outcome fall again, to 56, -23 and -82. The step factor's square in later cycles only delayed the loss.
 - "40m", on one seed: the strong outcome rose from -29 to 228, and padded mortality from 191 to 261. At ε = 8, five tasks changed by -10 to +7.
 - `hospital` at 240 sites has the decay only in its first round, and a mean score of .823 before and after. A federation with at most 40 codes has the same steps as before.
+
+## What the first fix broke
+
+An independent test of 64410a1 used PhysioNet 2012 with 190 generated diagnoses and up to 1,000 stays. After `growth` cycles, all five tasks were .04 to .11 below release 0.4.2, and a stale head lost .05 in two cycles.
+A later cycle has a quarter of the rate but had the same decay, so precise regressions underfitted. Its decay is now multiplied by the step factor again, and by the square of the tasks' unexplained fraction of variance.
+
+| One run each | 0.4.2 | 64410a1 | Now |
+|---|---|---|---|
+| Site processes, after three `growth` cycles: mortality; SOFA; SAPS; heart rate | 207; 754; 667; 650 | 151; 706; 617; 627 | 184; 728; 639; 603 |
+| Six cycles, 500 sparse subjects: length of stay | 356 | 301 | 314 |
+| Six cycles, 2,000 sparse subjects: discharge, from about 190 with the decay | -32 | 167 | 66 |
+| Six cycles: the moderate outcome | -71 | 108 | 105 |
+
+Half or a quarter of the decay in all later cycles, or a floor on the matrix's norm, let that outcome fall to 56, -23 and -82 in seven. One `admin retrain` still repairs a stored model: -358 to 320 for the strong outcome.
+Without any decay beside a stale head, the tester's lost only .017, but its mortality fell from .186 to .071 in two cycles (0.4.2: .166 to .149).
 
 **Not fixed.** A custom or pretrained encoder has no input decay. On the padded PhysioNet 2012, an MLP with LayerNorm ended at -.13, and at -.06 with that decay on its first matrix, which lowered two generated outcomes by .03.
 With 40 codes and 1,200 subjects, a moderate outcome still ends far below its best. Both are expected failures.

@@ -69,6 +69,27 @@ def test_an_outcome_of_few_subjects_generalizes_beside_a_task_of_many(tmp_path):
     assert compute_skills(federation)[0] > 0.12
 
 
+def test_further_cycles_do_not_underfit_precise_regressions_beside_sparse_codes(tmp_path):
+    def define_sum(index):
+        return lambda values, generator: (
+            0.4 * values[:, index:25:5].sum(1) + 0.45 * generator.normal(size=len(values))
+        )
+
+    def create_sparse_rows(subject_count, seed):
+        rows = create_rows(subject_count, labels, seed=seed)
+        rows.features[:, 25:] *= np.random.default_rng(seed).random((subject_count, 95, 1)) < 0.02
+        return rows
+
+    labels = {f"value-{index}": define_sum(index) for index in range(5)}
+    datasets, holdout = [create_sparse_rows(400, seed) for seed in range(2)], create_sparse_rows(2000, 1000)
+    federation, skills = create_federation(tmp_path, dict.fromkeys(labels, REGRESSION), datasets), []
+    for _ in range(3):
+        finish_cycle(federation)
+        skills.append(np.mean([compute_skill(federation, task, holdout) for task in labels]))
+        federation.retraining_count += 1
+    assert np.mean(skills[1:]) > skills[0] - 0.015, skills
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the input layer has no further decay")
 @pytest.mark.parametrize(
     ("encoder", "code_count", "subject_count"),

@@ -21,6 +21,7 @@ from mtfed.aggregation.protection import (
     select_encoder_counts,
 )
 from mtfed.aggregation.schedule import (
+    RESTART_PEAK_RATE,
     compute_hashed_gain,
     compute_input_decay,
     compute_noise_factor,
@@ -42,6 +43,7 @@ from mtfed.aggregation.weights import (
     compute_weight_factors,
     estimate_distinct_event_count,
     estimate_event_counts,
+    estimate_noise_fraction,
     limit_task_weights,
     normalize_weights,
     sum_training_shares,
@@ -255,6 +257,9 @@ def plan_round(
             code_count=len(definition.features),
             has_stale_head=_has_stale_head(base),
         )
+        if cycle.peak_rate <= RESTART_PEAK_RATE:
+            # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
+            input_decay *= step_factor * estimate_noise_fraction(settings.tasks, task_weights, state) ** 2
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(

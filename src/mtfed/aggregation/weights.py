@@ -116,6 +116,17 @@ def estimate_distinct_event_count(
     return min(_BALANCED_SQUARED_ERROR / inverse_count, max(event_counts.values()))
 
 
+def estimate_noise_fraction(
+    tasks: Mapping[str, TaskSettings], task_weights: Mapping[str, float], state: LearningState
+) -> float:
+    """Return the weighted mean of the tasks' unexplained fraction of variance. A binary task counts as 1."""
+    fraction = math.fsum(
+        weight if tasks[task].type == "binary" else weight / (1 + (state.get_task(task).signal or 0))
+        for task, weight in task_weights.items()
+    )
+    return min(fraction, 1.0)
+
+
 def compute_row_gain(row_ratio: float) -> float:
     """Return how many single labels a subject is worth who has `row_ratio` correlated rows, such as hours."""
     return math.cbrt(max(row_ratio, 1))
