@@ -38,7 +38,7 @@ Cells are the skill ×1,000 in process, on one tuning seed, or two in the rows w
 
 ## Gain and cost
 
-Cells are means of three seeds that chose no constant. The padded PhysioNet cohorts also have the codes of two or three other, random rows.
+Cells are means of three seeds that chose no constant, at 64410a1. The padded PhysioNet cohorts also have the codes of two or three other, random rows.
 
 | Task | Before | After |
 |---|---|---|
@@ -52,9 +52,9 @@ Cells are means of three seeds that chose no constant. The padded PhysioNet coho
 | Its length of stay, with 500 subjects | 402 | **379** |
 
 - With site processes, the tester's outcome rose from -.244 to .285, and on another seed from -.062 to .302. An upgrade from 0.4.2 and one `admin retrain` took the latter to .332.
-- With that few subjects, a cycle can miss a purely U-shaped signal. The first of those seeds lost it (R² .61 to -.01) and the second gained it (.26 to .71). Over 20 such federations in process, the mean R² is .530 before and .533 after.
+- With that few subjects, a cycle can miss a purely U-shaped signal. The first of those seeds lost it (R² .61 to -.01) and the second gained it (.26 to .71). Over 20 federations in process, the mean R² was .530 before and .533 after, which hid the regression below.
 - "40m", on one seed: the strong outcome rose from -29 to 228, and padded mortality from 191 to 261. At ε = 8, five tasks changed by -10 to +7.
-- `hospital` at 240 sites has the decay only in its first round, and a mean score of .823 before and after. A federation with at most 40 codes has the same steps as before.
+- `hospital` at 240 sites had the decay only in its first round, and a mean score of .823 before and after. A federation with at most 40 codes has the same steps as before.
 
 ## What the first fix broke
 
@@ -70,6 +70,10 @@ A later cycle has a quarter of the rate but had the same decay, so precise regre
 
 Half or a quarter of the decay in all later cycles, or a floor on the matrix's norm, let that outcome fall to 56, -23 and -82 in seven. One `admin retrain` still repairs a stored model: -358 to 320 for the strong outcome.
 Without any decay beside a stale head, the tester's lost only .017, but its mortality fell from .186 to .071 in two cycles (0.4.2: .166 to .149).
+
+The same test found the U-shaped signal missed in 3 of 4 federations, against 1 of 4. Its codes have one result each, which gives shorter inputs than the generated rows above.
+With such rows, eight seeds in process had a mean R² of .60 before, and .33 with the decay. Starting it after 5 or 7 rounds gave .60 and .61, so a cycle at a high peak now has none in its first 6 rounds.
+The single moderate outcome of the table then has 81 for 120. The other rows change by at most 10.
 
 **Not fixed.** A custom or pretrained encoder has no input decay. On the padded PhysioNet 2012, an MLP with LayerNorm ended at -.13, and at -.06 with that decay on its first matrix, which lowered two generated outcomes by .03.
 With 40 codes and 1,200 subjects, a moderate outcome still ends far below its best. Both are expected failures.

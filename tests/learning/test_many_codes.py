@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.special import expit
 
 from mtfed.aggregation import schedule
+from mtfed.data.dataset import SiteDataset
+from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
 from mtfed.site.configuration import Policy
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
@@ -12,10 +15,12 @@ from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
     create_federation,
+    create_migrated_version,
     create_rows,
     define_value,
     finish_cycle,
 )
+from tests.learning.test_weak_tasks import draw_square
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -88,6 +93,40 @@ def test_further_cycles_do_not_underfit_precise_regressions_beside_sparse_codes(
         skills.append(np.mean([compute_skill(federation, task, holdout) for task in labels]))
         federation.retraining_count += 1
     assert np.mean(skills[1:]) > skills[0] - 0.015, skills
+
+
+def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(tmp_path):
+    def create_single_results(subject_count, seed):
+        rows = create_rows(subject_count, labels, seed=seed)
+        for channels in (BIN_VALUES, BIN_MASKS):
+            rows.features[..., channels] *= np.arange(BIN_COUNT) == 2
+        return rows
+
+    labels = LABELS | {"level": draw_square}
+    datasets = [create_single_results(2400, seed) for seed in range(2)]
+    federation = create_federation(tmp_path, TASKS | {"level": REGRESSION}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "level", create_single_results(2000, 1000)) > 0.25
+
+
+def test_a_weak_task_learns_the_codes_that_a_migration_adds(tmp_path):
+    tasks, labels = {"days": REGRESSION, "level": REGRESSION}, {"days": draw_value, "level": define_value(0)}
+    datasets = [create_rows(1000, labels, seed=seed) for seed in range(2)]
+    for dataset in datasets:
+        dataset.features[:, 16:] = 0
+    federation = create_federation(tmp_path, tasks, datasets)
+    finish_cycle(federation)
+    # The sites of one process keep their schema, so the added codes were in it without events.
+    parent, manifest = federation.manifest, create_migrated_version(federation, tmp_path)[0]
+    federation.manifest = replace(manifest, model_hash=parent.model_hash, specification=parent.specification)
+    for seed in range(2):
+        federation.set_dataset(
+            f"site-{seed:02}", SiteDataset.split_at(create_rows(1000, labels, seed=seed), 1000)
+        )
+    weight = federation.open_round().task_weights["days"]
+    finish_cycle(federation)
+    assert weight > 0.3
+    assert compute_skill(federation, "days", create_rows(2000, labels, seed=1000)) > 0.25
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the input layer has no further decay")

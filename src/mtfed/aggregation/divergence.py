@@ -110,7 +110,9 @@ def is_reset_round(plan: RoundPlan) -> bool:
     return _get_restart_age(plan.learning_state.cycle, plan.base_version) == 0
 
 
-def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: int) -> LearningState:
+def select_learning_state(
+    base: Manifest, cycle: Cycle, *, warmup_round_count: int, has_rate_warmup: bool
+) -> LearningState:
     """Return the state for the round on `base`, without what was measured on a diverged model.
 
     At the start of any other cycle, a head that is worse than a constant returns to its training head.
@@ -127,10 +129,12 @@ def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: i
     if cycle.base_version != base.version:
         return state
     has_ended = state.cycle is not None and state.cycle.has_ended  # Else the rate can still be high.
+    # A migration's version already has the new cycle, and all of its heads are stale.
+    is_migrated = cycle.reason is CycleReason.MIGRATION and has_rate_warmup
     tasks = {
         task: replace(task_state, signal=max(task_state.signal, _RESTART_SIGNAL))
         for task, task_state in (state.tasks or {}).items()
-        if has_ended and task_state.signal is not UNSET and task not in base.stale_tasks
+        if task_state.signal is not UNSET and (is_migrated or (has_ended and task not in base.stale_tasks))
     } | dict.fromkeys(_list_failed_tasks(base, 0.0), new_task)
     return replace(state, tasks=(state.tasks or {}) | tasks) if tasks else state
 

@@ -67,6 +67,8 @@ _TARGET_SECONDS = 8.0
 """At 1 Mbps, the transfers of the "40m" encoder take 5 s of it."""
 _LARGE_MEMBER_COUNT = 100
 """Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
+_INPUT_DECAY_DELAY_ROUND_COUNT = 6
+"""A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
 _UNANSWERED_REASONS = (
@@ -207,7 +209,10 @@ def plan_round(
         site_counts=label_counts,
         capped_site_counts=capped_counts,
     )
-    state = select_learning_state(base, cycle, warmup_round_count=WARMUP_ROUND_COUNT)
+    has_low_peak = cycle.peak_rate <= RESTART_PEAK_RATE
+    state = select_learning_state(
+        base, cycle, warmup_round_count=WARMUP_ROUND_COUNT, has_rate_warmup=has_low_peak
+    )
     rate, code = compute_rate(cycle, base.version, event_count), None
     if not cycle.has_ended:
         code = plan_code(
@@ -257,9 +262,11 @@ def plan_round(
             code_count=len(definition.features),
             has_stale_head=_has_stale_head(base),
         )
-        if cycle.peak_rate <= RESTART_PEAK_RATE:
+        if has_low_peak:
             # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
             input_decay *= step_factor * estimate_noise_fraction(settings.tasks, task_weights, state) ** 2
+        elif base.version - cycle.base_version < _INPUT_DECAY_DELAY_ROUND_COUNT:
+            input_decay = 0.0
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
