@@ -73,9 +73,10 @@ Without any decay beside a stale head, the tester's lost only .017, but its mort
 
 The same test found the U-shaped signal missed in 3 of 4 federations, against 1 of 4. Its codes have one result each, which gives shorter inputs than the generated rows above.
 With such rows, eight seeds in process had a mean R² of .60 before, and .33 with the decay. Starting it after 5 or 7 rounds gave .60 and .61, so a cycle at a high peak now has none in its first 6 rounds.
-The single moderate outcome of the table then has 81 for 120. The other rows change by at most 10.
+The single moderate outcome of the table then has 81 for 120. The other rows change by at most 10. Four further seeds found the U-shaped signal as well as without the decay.
 
 **Not fixed.** A custom or pretrained encoder has no input decay. On the padded PhysioNet 2012, an MLP with LayerNorm ended at -.13, and at -.06 with that decay on its first matrix, which lowered two generated outcomes by .03.
 With 40 codes and 1,200 subjects, a moderate outcome still ends far below its best. Both are expected failures.
+So is an outcome beside precise regressions, which now overfits in later cycles: one decay cannot suit both.
 
 **Tests.** `tests/learning/test_many_codes.py`, and `test_a_strong_outcome_with_100_codes_is_not_overconfident`.
