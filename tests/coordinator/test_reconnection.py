@@ -1,13 +1,19 @@
 """After an outage of the replicas, a running site may need long to reach them, as behind a gateway."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 
 import pytest
 
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.base import decode
+from mtfed.protocol.errors import RefusalReason, UnavailableError
+from mtfed.protocol.manifest import Refusal
 from mtfed.protocol.site_api import Caller, Phase
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.storage.records import get_refusal_key
+from tests.coordinator.clusters import apply_settings
 from tests.site.federation import get_site_status, wait_until
 
 
@@ -33,6 +39,35 @@ async def test_no_site_is_excluded_before_it_could_reconnect_to_a_restarted_clus
     late.resume()
     await wait_until(lambda: is_absent(late, expected=False))
     assert await cluster.admin.exclude_absent_sites() == ()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a recovery ends before the sites reconnect")
+async def test_a_sealed_round_waits_for_key_holders_that_reconnect_late_after_a_restart(start_cluster):
+    """The pause models a gateway's delay. Not strict: under load, the answers can precede the refusal."""
+    cluster = await start_cluster(site_count=5, last_version=1)
+    await cluster.wait_for_version(1)
+    replica, last_round = cluster.replicas["replica-1"], (await cluster.admin.get_manifest(1)).round_number
+
+    def is_next_round(arrival):
+        return arrival.round_number > last_round
+
+    with (
+        cluster.breakpoints.arm_breakpoint(Failpoint.HOLDER_ANSWER_CREATED, is_next_round) as first,
+        cluster.breakpoints.arm_breakpoint(Failpoint.HOLDER_ANSWER_CREATED, is_next_round) as second,
+    ):
+        await apply_settings(cluster, last_version=2)
+        await cluster.supervise_operation(asyncio.gather(first, second), "two answers")
+        for site in cluster.sites.values():
+            site.pause()
+        await replica.kill()
+    await replica.start()
+    await asyncio.sleep(20)  # A gateway that checks /readyz every 10 s needs at least this long.
+    for site in cluster.sites.values():
+        site.resume()
+    await cluster.wait_for_version(2)
+    keys = [get_refusal_key(result) for result in await cluster.admin.get_rounds(1) if result.version is None]
+    reasons = [decode(await cluster.admin.get_blob(key), Refusal).reason for key in keys]
+    assert RefusalReason.KEY_HOLDERS_LOST not in reasons
 
 
 @pytest.mark.parametrize(
