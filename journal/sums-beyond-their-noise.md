@@ -24,6 +24,7 @@ Each subject was removed from sites of 20, 72 and 400, with the others' folds he
 With every value of one subject set to ±5, the largest change fell from 7.8 to 2.7, on four cohorts of 72 to 3,000 subjects. Their unaltered subjects reached 3.1. The variance changed by at most 1.14.
 
 **The covariance's bound is measured, not proven.** Without a signal, one subject can reverse a predictor. The secret folds reverse it too, which is why the last row is no more exposed.
+The expected failure removes one subject from each of 400 sites of 400, with a single feature and no signal. The change exceeds 5.1 at 9 of them, and reaches 14.6. Their AUROC was not calculated.
 Two provable designs were rejected by calculation. Noise on the predictor acts like 4 random subjects per code, which halves the correlation with 600 codes and leaves a rare outcome none. The norm of the features' covariance needs their effective dimension.
 
 ## The outlier rule

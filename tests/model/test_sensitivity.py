@@ -7,6 +7,8 @@ import pytest
 
 from mtfed.aggregation.terms import NOISE_SCALE, SUBJECT_BOUND, flatten_terms
 from mtfed.data.dataset import SiteDataset
+from mtfed.model.training.cross_validation import compute_cross_validation_sums
+from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskState
 from tests.model.training_setup import (
     TASKS,
@@ -64,6 +66,32 @@ def test_a_subject_with_extreme_values_moves_the_covariance_by_at_most_half_of_i
             dataset.features[dataset.labels["days"].argmax()] = value
             covariances.append(float(compute_terms(dataset, "days")["cross_validation"]["covariance_sum"]))
         assert covariances[1:] == pytest.approx(2 * covariances[:1], abs=NOISE_SCALE)
+
+
+class IdentityPermutationGenerator(np.random.Generator):
+    """Removing the last subject leaves the other subjects' folds unchanged."""
+
+    def permutation(self, subject_count):
+        return np.arange(subject_count)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a subject can reverse other folds' predictors")
+def test_a_subject_moves_the_covariance_of_one_feature_without_signal_by_at_most_half_of_its_offset():
+    def compute_covariance(dataset):
+        return compute_cross_validation_sums(
+            RowSampler(dataset),
+            dataset.features[:, :1, :1],
+            "days",
+            generator=IdentityPermutationGenerator(np.random.PCG64(0)),
+            minimum_subject_count=11,
+            report_progress=lambda: None,
+        )[0]
+
+    changes = [
+        abs(compute_covariance(dataset) - compute_covariance(dataset.select_rows(slice(-1))))
+        for dataset in (create_dataset(400, seed) for seed in range(400))
+    ]
+    assert max(changes) <= NOISE_SCALE
 
 
 def test_top_coding_does_not_spread_an_outlier_beyond_the_bound_of_one_subject(compute_terms):
