@@ -39,6 +39,7 @@ Two provable designs were rejected by calculation. Noise on the predictor acts l
 | Parallel gradients, as in the test | | 3.8 | Under 1.1 |
 
 The ranges are over two and three trained models. The highest values are single sites with creatinine. Any top-coding lets a subject move the level of 11 errors, so it cannot have the exact 1.1 of a masked round.
+The expected failure has exactly 11 outliers among 72 subjects. Removing one lowers the other 10, and moves the gradient by 2.9, or by 8.7 with parallel gradients. Under masks it moves by 1.0.
 
 ## The squared errors
 

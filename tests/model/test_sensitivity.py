@@ -105,6 +105,17 @@ def test_top_coding_does_not_spread_an_outlier_beyond_the_bound_of_one_subject(c
     assert np.linalg.norm(with_outlier - without_outlier) <= SUBJECT_BOUND
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a subject moves the level of 11 errors")
+def test_removing_one_of_11_outliers_moves_a_top_coded_head_by_at_most_the_subject_bound(compute_terms):
+    dataset = create_dataset(72)
+    dataset.labels["days"][:] = np.r_[60 + np.arange(11) / 10, np.linspace(38, 42, 61)]
+    with_subject, without_subject = (
+        compute_terms(rows, "days", squared_error=0.65, is_masked=False)["head"]["gradient"]
+        for rows in (dataset, dataset.select_rows(slice(1, None)))
+    )
+    assert np.linalg.norm(with_subject - without_subject) <= SUBJECT_BOUND
+
+
 @pytest.mark.parametrize(
     ("task", "label", "row_count", "squared_error"),
     [("days", 200, 1, 4.0), ("level", 1, 40, 0.2)],
