@@ -9,3 +9,7 @@
 is stored without a number is not refused, because a stored schema may have it as a code. The cost: the titer `1/10` gets the value 1.
 
 **Tests.** `test_the_abnormal_results_of_a_scale_or_flag_have_values`, `test_a_flagged_word_keeps_its_code_in_a_stored_schema`.
+
+**An independent check of the fix** found that a schema of 0.4.2 with `GCS//3/15` then refused the data, because its mean is 14.4. Under a schema with
+such a code, these texts have no number: `test_a_stored_schema_with_scores_or_flagged_words_as_codes_gets_no_number`. Under a new schema, the
+acuities `6/15` and `6/30` are both 6.

@@ -10,3 +10,6 @@ hold a status or a number in another unit. A row with different values under one
 The cost: two readings of one code in one row need two names, which `--rename` can merge.
 
 **Tests.** `test_text_results_are_read_under_another_column_name`, `test_a_repeated_column_of_a_wide_file_must_repeat_its_values`.
+
+**An independent check of the fix** found that a dated row that 0.4.2 stored without its text stays beside the result, like an order. The repair needs
+`--dated-results replace`: `test_a_dated_result_replaces_the_event_that_was_stored_without_its_text`.

@@ -19,3 +19,5 @@ and C. A ward such as `CC` beside `MS` still needs `--rename`, and temperatures 
 checked. In the others, single letters are units unless another cell of the code, or another letter of the column, is none. The cost: only the wards A
 and C under a name such as `unit_name` need `--rename`. Tests: `test_two_units_with_one_letter_in_an_unread_column_are_refused`,
 `test_wards_that_are_named_like_units_are_imported`, `test_letters_are_wards_if_one_of_them_is_no_unit`.
+An independent check found that `hospital_uom` then passed unchecked. Such a name is no ward, and a unit such as mg/dL counts under any name:
+`test_two_units_are_refused_under_a_name_that_resembles_wards`.

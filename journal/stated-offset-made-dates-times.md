@@ -13,3 +13,8 @@ A late result is the lesser fault.
 
 **Tests.** `test_a_date_that_was_imported_as_midnight_in_utc_stays_a_date_after_the_offset_is_stated`,
 `test_dates_at_midnight_in_utc_are_read_equally_without_a_zone`, `test_a_daily_result_at_midnight_in_utc_is_known_at_once`.
+
+**An independent check of the fix** found that it also delayed results that had been imported as `08:00+08:00`, under 0.4.2 or before `import.json` was
+rewritten: 299 of 300 risks changed, by up to .49. So the rule now needs the import's record that those rows were in UTC, which an edit of the file
+keeps. Without that record the leak is open again, and the first test above is an expected failure. Test:
+`test_a_result_that_was_imported_with_its_offset_stays_a_time_after_the_zone_is_stated`.

@@ -1008,3 +1008,10 @@ def test_a_correction_keeps_the_unit_that_the_mapping_gives_another_code(
     append_rows(f"1,{time},NEUT,5,%\n1,{time},NEUT,4,10^9/L\n", mapping_path=path)
     append_rows(f"1,{time},NEUT,50,percent\n", dated_results="replace")
     assert read_values(directory) == [(1, value) for value in expected]
+
+
+def test_a_text_without_a_unit_stands_for_each_mapped_unit(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,unit,code\nN,%,PERCENT\nN,K/uL,COUNT\n")
+    for cells in (["pending,"], ["61,%", "4,K/uL"], ["Cancelled,"]):
+        append_rows("".join(f"1,2024-01-01 08:10,N,{cell}\n" for cell in cells), mapping_path=path)
+        assert pl.read_parquet(directory / "data").height == len(cells)

@@ -149,7 +149,9 @@ def test_dates_at_midnight_in_utc_are_read_equally_without_a_zone(tmp_path, hour
     times = []
     for zone in ("UTC", None):
         events = create_events(rows).with_columns(pl.col("time").dt.replace_time_zone(zone))
-        state_offset(directory := write_meds(tmp_path / str(zone), events, {}), hours)
+        append_rows(directory := tmp_path / str(zone), SUMMER_EVENTS[:1])
+        path = write_meds(directory, events, {}) / "metadata/import.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"utc_offset_seconds": 3600 * hours}))
         times.append(
             MedsReader(directory, ReadPolicy(isolates_subjects=isolates_subjects)).read_events()["time"]
         )
@@ -179,7 +181,8 @@ def test_a_placeholder_at_midnight_in_utc_is_not_used_west_of_greenwich(tmp_path
 )
 def test_a_daily_result_at_midnight_in_utc_is_known_at_once(tmp_path, cell):
     append_rows(directory := tmp_path / "meds", SUMMER_EVENTS[:1])
-    state_offset(directory, 8)
+    path = directory / "metadata/import.json"
+    path.write_text(path.read_text().replace(": 0", ": 28800"))
     append_rows(directory, [(s, cell, "DOSE", 1) for s in range(30)])
     assert MedsReader(directory).read_events()["time"].min() == datetime(2024, 1, 5)
 
@@ -197,3 +200,9 @@ def test_an_offset_of_one_hour_is_stated_by_editing_the_record_of_an_earlier_rel
         '{"format_version": 1, "utc_offset_seconds": 3600}'
     )
     assert MedsReader(summer_directory).date_offset == timedelta(hours=1)
+
+
+def test_a_result_that_was_imported_with_its_offset_stays_a_time_after_the_zone_is_stated(tmp_path):
+    append_rows(directory := tmp_path / "meds", [(s, "2024-01-05 08:00+08:00", "DOSE", 1) for s in range(30)])
+    state_zone(directory, 8, "Asia/Shanghai")
+    assert MedsReader(directory).read_events()["time"].max() == datetime(2024, 1, 5)

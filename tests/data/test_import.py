@@ -621,3 +621,11 @@ def test_the_abnormal_results_of_a_scale_or_flag_have_values(run_import, tmp_pat
     run_import(HEADER + "".join(f"{index},,X,{cell}\n" for index, cell in enumerate(numbers)))
     events = MedsReader(tmp_path / "meds").read_events().filter(code="X")
     assert events["numeric_value"].to_list() == list(numbers.values())
+
+
+@pytest.mark.parametrize(
+    ("column", "units"), [("hospital_uom", ("kg", "lb")), ("hospital_unit", ("g/L", "g/dL"))]
+)
+def test_two_units_are_refused_under_a_name_that_resembles_wards(run_import, column, units):
+    with pytest.raises(DataError, match="--rename"):
+        run_import(f"{HEADER.strip()},{column}\n1,,X,90,{units[0]}\n2,,X,9,{units[1]}\n")

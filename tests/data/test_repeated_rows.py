@@ -112,3 +112,18 @@ def test_a_flagged_word_keeps_its_code_in_a_stored_schema(tmp_path):
             == expected
         ).all()
     )
+
+
+@pytest.mark.parametrize(("text", "category"), [("3/15", "3/15"), ("4/15", "3/15"), ("Pos (A)", "POS (A)")])
+def test_a_stored_schema_with_scores_or_flagged_words_as_codes_gets_no_number(tmp_path, text, category):
+    table = create_table((1, TIME, "X", None, text, None))
+    features = [FeatureSpec(code="X", mean=0.5, std=1), FeatureSpec(code=f"X//{category}")]
+    directory = write_meds(tmp_path / "new", append_table(tmp_path / "new", table))
+    expected = load_features(write_meds(tmp_path / "old", table), features)
+    assert (load_features(directory, features) == expected).all()
+
+
+def test_a_dated_result_replaces_the_event_that_was_stored_without_its_text(tmp_path):
+    tables = [create_table((1, DATE, "X", None, text, None)).cast({"time": pl.Date}) for text in (None, "no")]
+    stored = [append_table(tmp_path / "meds", table, dated_results="replace") for table in tables]
+    assert stored[1]["numeric_value"].to_list() == [0]

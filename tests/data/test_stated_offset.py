@@ -286,6 +286,7 @@ def test_the_start_of_a_day_that_an_earlier_release_stored_twice_is_corrected(tm
     assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals a daily result at 08:00")
 def test_a_date_that_was_imported_as_midnight_in_utc_stays_a_date_after_the_offset_is_stated(tmp_path):
     events = [(s, get_midnight(DAYS[1]), "DATED", 50) for s in range(30)]
     append_rows(directory := tmp_path / "meds", [EVENTS[0], *events])

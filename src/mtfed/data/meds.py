@@ -58,6 +58,7 @@ from mtfed.data.text_results import (
     derive_text_events,
     list_coded_fields,
     list_terminology_fields,
+    remove_category_numbers,
     separate_bounds,
 )
 from mtfed.data.utc_dates import DateZone, localize_day_end, merge_date_flags, resolve_date_flags
@@ -167,6 +168,8 @@ class MedsReader:
                     isolated_word_codes=word_codes if self.policy.isolates_subjects else [],
                 )
             events = separate_bounds(self._convert_words(events, matcher))
+            if matcher and events["text_value"].count():
+                events = remove_category_numbers(events, mapping, matcher)
             yield apply_mapping(events.select(columns), mapping)
             if events["text_value"].count():
                 yield derive_text_events(events, mapping, matcher).select(columns)
@@ -450,7 +453,7 @@ class MedsReader:
     @functools.cached_property
     def _date_codes(self) -> dict[str, list[str]]:
         """For each column of local times, the codes whose 00:00 in that column stands for a date."""
-        has_utc_times = self.date_zone.is_stated and not read_zone_record(self.directory).has_local_offsets
+        has_utc_times = read_zone_record(self.directory).has_local_offsets is False
         utc_codes = {"utc_time": self._utc_dates[0]} if has_utc_times and self.date_offset else {}
         if self.policy.isolates_subjects:
             return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes) | utc_codes

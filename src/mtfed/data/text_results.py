@@ -6,9 +6,9 @@ from collections.abc import Iterable
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher, apply_mapping, has_verified_time
-from mtfed.data.csv_input.numbers import PAIR_PATTERN
+from mtfed.data.csv_input.numbers import PAIR_PATTERN, SCORE_PATTERN
 from mtfed.data.mapping import CodeMapping
-from mtfed.data.result_words import is_result_word
+from mtfed.data.result_words import is_result_word, is_unflagged_word
 from mtfed.data.scaling import SENTINELS
 from mtfed.data.vocabulary import normalize_code, normalize_spelling
 
@@ -107,6 +107,32 @@ def derive_text_events(
     optional_codes = derived.remove(pl.col("is_required"))["code"].unique()
     codes = [code for code in optional_codes if matcher and matcher.find_index(code) is not None]
     return derived.filter(pl.col("is_required") | pl.col("code").is_in(codes)).drop("suffix", "is_required")
+
+
+def remove_category_numbers(events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher) -> pl.DataFrame:
+    """Remove the numbers of a code's low scores or flagged words if the schema has such a text as a code.
+
+    Releases up to 0.4.2 read no number from them, so the scaling and the weights of that code exclude them.
+    """
+    text = pl.col("text_value")
+    parts = [spec.code.rpartition("//")[::2] for spec in matcher.features]
+    categories = pl.DataFrame(parts, {"code": pl.String, "text_value": pl.String}, orient="row")
+    for is_category in (
+        text.str.contains(f"^{SCORE_PATTERN}$"),
+        is_result_word(text) & ~is_unflagged_word(text),
+    ):
+        if spellings := set(map(normalize_spelling, categories.filter(is_category)["code"])):
+            local_codes = events["code"].unique()
+            codes = [
+                code
+                for code in local_codes
+                if normalize_spelling(_get_mapped_code(code, mapping)) in spellings
+            ]
+            is_removed = is_category & pl.col("code").is_in(codes)
+            events = events.with_columns(
+                numeric_value=pl.when(is_removed).then(None).otherwise("numeric_value")
+            )
+    return events
 
 
 def separate_bounds(events: pl.DataFrame) -> pl.DataFrame:

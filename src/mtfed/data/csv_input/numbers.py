@@ -13,8 +13,9 @@ PAIR_PATTERN = r"([0-9]{2,3}) */ *([0-9]{2,3}) *(?:\([0-9]+\))? *(mm ?hg)?"
 """A blood pressure, optionally with the mean pressure. Python and Polars both read this pattern."""
 
 _PAIR = re.compile(PAIR_PATTERN, re.IGNORECASE)
-_SCORE = re.compile(r"([0-9]) */ *(?:10|15|30)")
+SCORE_PATTERN = r"([0-9]) */ *(?:10|15|30)"
 """A score of pain, coma or cognition that is too low for `_PAIR`. Other denominators are titers."""
+_SCORE = re.compile(SCORE_PATTERN)
 _UNIT = r"""
     [x\u00d7*]\ ?10[\^*e]?\d{1,2}/[a-zμ]{1,2}
     | (?:[a-zμ]{0,7}|次) (?:/(?:[a-zμ]{1,4}\d?|分|1[.,]73\ ?m2)){1,2}

@@ -52,7 +52,14 @@ def create_event_key(
     date = pl.when(~_IS_UTC_DATE).then(time).otherwise("time").dt.date()
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
     if suffixes := _list_unit_suffixes(stored, rows, mapping):
-        common_code += _CODE_AND_UNIT.replace_strict(suffixes, default="")
+        suffix = _CODE_AND_UNIT.replace_strict(suffixes, default="")
+        # A result without a unit, such as "cancelled", stands for every unit of its sample.
+        sample = pl.struct("subject_id", "code", "time")
+        samples = pl.concat(
+            table.filter(suffix == "", _TEXT.is_not_null()).select(sample).to_series()
+            for table in (stored, rows)
+        )
+        common_code += pl.when(sample.is_in(samples.implode())).then(pl.lit("")).otherwise(suffix)
     if dated_results == "replace" and stored.height:
         is_dated &= ~_select_timed_midnights(stored, rows, set(date_codes) - set(midnight_codes), date)
     has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.

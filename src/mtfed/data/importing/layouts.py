@@ -15,9 +15,6 @@ from mtfed.protocol.errors import DataError
 
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
 _UNIT_NAME = re.compile("unit|uom|einheit|unidad|单位", re.IGNORECASE)
-_WARD_NAME = re.compile(
-    "nurs|care|ward|icu|hosp|dep(?:t|art)|admi[st]|discharge|patient|stay|location|pflege|护理", re.IGNORECASE
-)
 _RESULT_NAMES = ("result", "value", "结果")
 
 _Row = tuple[int, list[str]]
@@ -72,11 +69,7 @@ def read_event_rows(table: CsvTable) -> RowSource:
         columns = _find_columns(table, unit=spelling) | columns
     if "value" in columns and "unit" not in columns:
         others = _list_other_columns(table, list(columns.values())).items()
-        columns |= {
-            OTHER_UNIT_PREFIX + name: index
-            for index, name in others
-            if _UNIT_NAME.search(name) and not _WARD_NAME.search(name)
-        }
+        columns |= {OTHER_UNIT_PREFIX + name: index for index, name in others if _UNIT_NAME.search(name)}
     indexes = list(columns.values())
     rows = table.iterate_cells(indexes) if "value" in columns else _iterate_valueless_rows(table, indexes)
     return RowSource(list(columns), rows)

@@ -1,6 +1,7 @@
 """Refusing an event file whose unused columns contradict the way in which it is read."""
 
 import contextlib
+import re
 from collections import defaultdict
 from datetime import date
 from pathlib import Path
@@ -14,6 +15,11 @@ from mtfed.protocol.errors import DataError
 
 OTHER_UNIT_PREFIX = "other_unit/"
 """It precedes the name of a column that may hold the units, in a file without a column `unit`."""
+_WARD_NAME = re.compile(
+    "^(?!.*(?:uom|measure|value|result|lab|dose))"
+    ".*(?:nurs|care|ward|icu|hosp|dep(?:t|art)|admi[st]|discharge|patient|stay|location|pflege|护理)",
+    re.IGNORECASE,
+)
 
 
 class OtherColumnCheck:
@@ -75,6 +81,8 @@ class OtherColumnCheck:
 
     def _check_units(self, batch: pl.DataFrame, field: str) -> None:
         column, cells = field.removeprefix(OTHER_UNIT_PREFIX), batch[field].unique()
+        if _WARD_NAME.search(column):  # CC and MS may be wards, but mg/dL is none.
+            cells = cells.filter(cells.str.contains("[/%]"))
         is_unit = pl.col(field).is_in(list(filter(is_known_unit, cells)))
         others = batch.filter(~is_unit, pl.col(field).is_in(list(filter(normalize_unit, cells))))
         self._ward_keys.update((column, code) for code in others["name"].unique())
