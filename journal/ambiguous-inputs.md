@@ -16,7 +16,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
 | Another tool, or a release up to 0.4.1, has stored a label at 00:00 UTC | As in 0.4.1: timed results up to that instant, and dated ones up to the previous date | Only a date, or only a time | Appending it again, or the type DATE |
 | Such a label, and one at that date's local midnight; then a dated correction | Two labels, of which the second is corrected | One label that was stored twice | Importing the task's labels anew |
-| +08:00 is stated, and a code has only 00:00 UTC | Dates that a database wrote in UTC | A daily result at 08:00 | Times with their offset, or `verified` = `times` |
+| +08:00 is stated, and a code has only 00:00 UTC | Dates if the column or the import's record shows that they were written in UTC, or else a daily result at 08:00 | The other of these | Times with their offset, or `verified` = `times` |
 | A summer date in UTC data at -07:00 | For a label with a date or at 06:00 UTC, a day from 06:00 UTC, as in Denver | From 07:00 UTC, as in Phoenix | `time_zone` |
 | A long file has `K,NA` | A test without a result | An unmeasured cell of an unpivoted table | Omitting the row, or `--wide` |
 | `{"format_version": 1, "utc_offset_seconds": 3600}` | London's summer, recorded by 0.4.0 | Berlin, stated by editing the number | Removing `format_version` |

@@ -5,6 +5,8 @@
 **Cause.** The pupil's response is `Brisk` or `Sluggish`, and `Non-reactive` in one held-out subject. That word is also a negative test result, which is
 refused where it would equal a positive one.
 
-**Fix.** If the schema has the code's text results and no mean, and the data has no positive word, a negative word is one more category. It has no cost.
+**Failed attempt.** This is open. With the code's text results in the schema and no positive word in the data, a negative word was one more category.
+An independent check showed the other reading: under `SMOKER` and `SMOKER//UNKNOWN`, subjects with `no` were scored as smokers, .54 for .12. That
+is worse than a refusal that names its remedy, so it was undone.
 
-**Test.** `test_a_word_is_a_further_category_of_a_code_whose_text_results_are_in_the_schema`.
+**Test.** The expected failure `test_a_word_is_a_further_category_of_a_code_whose_text_results_are_in_the_schema`.

@@ -13,3 +13,6 @@ midnight is now recorded as a date too, in a second footer entry that 0.4.2 igno
 Such a label and another task's timed one at the same stored time are two rows. The feature cache has format 4, and up to three copies of a subject's events.
 
 **Tests.** `test_a_dated_label_in_summer_lacks_the_first_hour_of_its_day`. `tests/data/test_daylight_saving.py` compares seven zones with `zoneinfo`.
+
+**Still open.** A date that 0.4.2 stored under a stated offset has no record, and so equals a label at 01:00 of summer time, until it is appended again:
+`test_a_summer_date_of_an_earlier_release_lacks_its_first_hour`.

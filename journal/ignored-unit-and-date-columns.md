@@ -21,3 +21,5 @@ and C under a name such as `unit_name` need `--rename`. Tests: `test_two_units_w
 `test_wards_that_are_named_like_units_are_imported`, `test_letters_are_wards_if_one_of_them_is_no_unit`.
 An independent check found that `hospital_uom` then passed unchecked. Such a name is no ward, and a unit such as mg/dL counts under any name:
 `test_two_units_are_refused_under_a_name_that_resembles_wards`.
+
+**Still open.** `C`, `F` and `deg` under `unit_name` equal three wards: `test_two_units_with_one_letter_are_refused_beside_an_unknown_one`.

@@ -206,3 +206,12 @@ def test_a_result_that_was_imported_with_its_offset_stays_a_time_after_the_zone_
     append_rows(directory := tmp_path / "meds", [(s, "2024-01-05 08:00+08:00", "DOSE", 1) for s in range(30)])
     state_zone(directory, 8, "Asia/Shanghai")
     assert MedsReader(directory).read_events()["time"].max() == datetime(2024, 1, 5)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="without its record, the date equals a label at 01:00"
+)
+def test_a_summer_date_of_an_earlier_release_lacks_its_first_hour(summer_directory):
+    path = summer_directory / "labels/task_dated/0.parquet"
+    pl.read_parquet(path.read_bytes()).write_parquet(path)
+    assert list_known_codes(summer_directory) == [[False, True]]

@@ -629,3 +629,10 @@ def test_the_abnormal_results_of_a_scale_or_flag_have_values(run_import, tmp_pat
 def test_two_units_are_refused_under_a_name_that_resembles_wards(run_import, column, units):
     with pytest.raises(DataError, match="--rename"):
         run_import(f"{HEADER.strip()},{column}\n1,,X,90,{units[0]}\n2,,X,9,{units[1]}\n")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="beside other text, C and F may be wards")
+def test_two_units_with_one_letter_are_refused_beside_an_unknown_one(run_import, tmp_path):
+    with contextlib.suppress(DataError):
+        run_import(f"{HEADER.strip()},unit_name\n1,,TEMP,37,C\n2,,TEMP,98.6,F\n3,,TEMP,37,deg\n")
+    assert not (tmp_path / "meds/data").exists()

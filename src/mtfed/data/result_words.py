@@ -158,8 +158,6 @@ def is_read_as_number(
     spec = matcher.features[index]
     if _is_declared_flag(rule, spec):
         return True
-    if spec.mean is None and spec.code in matcher.categorical_codes and 1 not in numbers.values():
-        return False  # Beside a pupil that is brisk or sluggish, "non-reactive" is a further category.
     is_misread = 0 in numbers.values() if spec.mean is None else 0 <= spec.mean <= 1 and not spec.unit
     if numbers and is_misread and not rule.is_verified:
         raise DataMismatchError(
