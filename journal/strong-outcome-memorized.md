@@ -59,9 +59,9 @@ Cells are means of three seeds that chose no constant, at 64410a1. The padded Ph
 ## What the first fix broke
 
 An independent test of 64410a1 used PhysioNet 2012 with 190 generated diagnoses and up to 1,000 stays. After `growth` cycles, all five tasks were .04 to .11 below release 0.4.2, and a stale head lost .05 in two cycles.
-A later cycle has a quarter of the rate but had the same decay, so precise regressions underfitted. Its decay is now multiplied by the step factor again, and by the square of the tasks' unexplained fraction of variance.
+A later cycle has a quarter of the rate but had the same decay, so precise regressions underfitted. Commit c45edbc multiplied its decay by the step factor again, and by the square of the tasks' unexplained fraction of variance.
 
-| One run each | 0.4.2 | 64410a1 | Now |
+| One run each | 0.4.2 | 64410a1 | c45edbc |
 |---|---|---|---|
 | Site processes, after three `growth` cycles: mortality; SOFA; SAPS; heart rate | 207; 754; 667; 650 | 151; 706; 617; 627 | 184; 728; 639; 603 |
 | Six cycles, 500 sparse subjects: length of stay | 356 | 301 | 314 |
@@ -70,6 +70,13 @@ A later cycle has a quarter of the rate but had the same decay, so precise regre
 
 Half or a quarter of the decay in all later cycles, or a floor on the matrix's norm, let that outcome fall to 56, -23 and -82 in seven. One `admin retrain` still repairs a stored model: -358 to 320 for the strong outcome.
 Without any decay beside a stale head, the tester's lost only .017, but its mortality fell from .186 to .071 in two cycles (0.4.2: .166 to .149).
+
+The tester then found that the square let an outcome beside three precise regressions be memorized again. The exponent is now 1/2. Cells are means of two seeds, after four cycles.
+
+| Exponent | 0 | 1/2 | 1 | 2 | No input decay |
+|---|---|---|---|---|---|
+| That outcome, with 200 dense codes and 2,250 subjects | 201 | 160 | 80 | 12 | 13 |
+| Four regressions on 800 stays of PhysioNet 2012, with 190 sparse codes | 639 | 645 | 653 | 662 | 671 |
 
 The same test found the U-shaped signal missed in 3 of 4 federations, against 1 of 4. Its codes have one result each, which gives shorter inputs than the generated rows above.
 With such rows, eight seeds in process had a mean R² of .60 before, and .33 with the decay. Starting it after 5 or 7 rounds gave .60 and .61, so a cycle at a high peak now has none in its first 6 rounds.

@@ -264,7 +264,8 @@ def plan_round(
         )
         if has_low_peak:
             # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
-            input_decay *= step_factor * estimate_noise_fraction(settings.tasks, task_weights, state) ** 2
+            noise_fraction = estimate_noise_fraction(settings.tasks, task_weights, state)
+            input_decay *= step_factor * math.sqrt(noise_fraction)
         elif base.version - cycle.base_version < _INPUT_DECAY_DELAY_ROUND_COUNT:
             input_decay = 0.0
     masking = None
