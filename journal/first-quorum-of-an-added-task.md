@@ -14,8 +14,8 @@
 | Wait only for running sites | Not built. A crash would still lower the quorum |
 
 **An independent check** found that this caused a halt. A running site whose only task had been dropped declined for having no task, and so never registered a check. It then counted toward the encoder's quorum too. A site now registers every task that its last read of the data covered,
-and an unchecked task counts only toward its head. The same check found that a task which is dropped and added again still trained on 4 of 7 sites, so it is now checked again. So did one whose absent sites had no other task, so every enrolled site counts.
+and an unchecked task counts only toward its head. The same check found that a task which is dropped and added again still trained on 4 of 7 sites, so it is now checked again. So did one whose absent sites had no other task, so every enrolled site counts. A second check found that hospitals which enrolled later, and did not run yet, then made a converged task stale. An enrollment therefore marks the tasks added so far as checked.
 
-**Cost.** A task of 7 sites waits while more than 3 others have been absent since it was added, until they return or `exclude-absent` runs. Sites must upgrade, for the capability bit 8. That includes sites that have enrolled but never run.
+**Cost.** A task of 7 sites waits while more than 3 others have been absent since it was added, until they return or `exclude-absent` runs. Sites must upgrade, for the capability bit 8. That includes sites that had enrolled by then but never run.
 
 **Tests.** `test_an_added_task_counts_the_sites_that_have_not_looked_for_its_labels`, and the three that follow it.

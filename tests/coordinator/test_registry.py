@@ -7,6 +7,8 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import RequestError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.site.client import connect_site
+from mtfed.site.commands.enrollment import enroll_site
+from mtfed.site.configuration import NetworkSettings, Policy
 from tests.coordinator.clusters import apply_settings, train_until
 
 
@@ -64,3 +66,22 @@ async def test_a_site_that_misses_the_removal_of_a_task_learns_of_its_return(sta
         await apply_settings(cluster, tasks=before.tasks)
         response = await client.call_endpoint(site_api.POLL, site_api.PASSIVE_POLL)
         assert before.tasks_hash != response.tasks_hash == (await client.get_federation()).tasks_hash
+
+
+async def test_a_site_that_enrolls_after_a_task_was_added_does_not_raise_its_quorum(
+    start_cluster, small_cohort, tmp_path
+):
+    cluster = await start_cluster()
+    await apply_settings(cluster, tasks={"added": TaskSettings(type="binary")})
+    for _ in range(2):  # The second enrollment follows a revocation.
+        for site_id in "abcd":
+            await enroll_site(
+                await cluster.admin.invite_site(site_id),
+                state_directory=tmp_path / site_id,
+                data_directory=small_cohort / "sites" / "site-000",
+                policy=Policy(),
+                network=NetworkSettings(proxy=""),
+            )
+        assert (await cluster.admin.get_status()).tasks["added"].quorum == 2
+        for site_id in "abcd":
+            await cluster.admin.revoke_site(site_id)

@@ -19,11 +19,14 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
     def register_key(site: SiteRecord) -> SiteRecord:
         if token_hash == site.unused_token_hash:
             was_enrolled = bool(site.used_token_hash or site.label_counts)
+            # As for any other task, a joining site counts toward an earlier added one once it registers it.
+            is_joining = site.public_key is None or site.has_departed
             return replace(
                 site,
                 public_key=request.public_key,
                 is_revoked=False,
                 is_suspended=False,
+                checked_tasks=(view.settings.added_tasks or ()) if is_joining else site.checked_tasks,
                 revoked_at=None,
                 loss_generations={
                     task: generation
