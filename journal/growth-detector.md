@@ -26,6 +26,7 @@ With site processes at ε = 3, a task whose 3,000 labels came at the third write
 
 **Cost.** A count takes 7.5% of the budget, not 5%, so each update has 1.3% more noise. A growth costs about one update of the default 10.
 A task that gains fewer subjects than the table says can stay out for many writes, where release 0.4.2 counted it if that happened at the first. A task near the minimum has a false positive in at most 2.5% of first writes, and 15% of years with daily writes.
+An independent test with site processes confirmed that regression: at ε = 3, a task that grew from 2 to 60 subjects stayed out at 6 of 6 sites. It is open, with an expected failure. The fix stays because the former rule missed a growth of any size at most writes, and charged for rewrites.
 The ledger has format version 3.
 
 **Tests.** `tests/site/test_recounts.py`.
