@@ -42,7 +42,9 @@ At 2 sites, that peak took the falls at versions 1, 2 and 3 from .046, .002 and 
 
 **Cost.** The encoder deltas of the last round of 0.2.0 and of the measurement rounds have no effect. The lower peak cost those four runs up to .007 at the cycle's end. A measurement round has a step of format 4, which earlier releases cannot apply.
 
+**Open.** An independent check found falls of .06 to .11 if a task's sites upgrade late or a migration comes first. Measurement ends once any head steps, and a `migration` cycle has none. No fix was tried; the second case is an expected failure. The check also found that a migration to a pretrained encoder runs the measurement rounds, with a log loss of .356 for .353 in one run.
+
 **Settings.** A stored `learning_rate` of 1.4 or `task_weight_exponent` of 0.85 is still replaced. Release 0.2.0 stored every key, so a file that sets them and one that does not give the same record. The next
 `admin apply` of a file that sets them restores them.
 
-**Tests.** The three of `tests/learning/test_stability.py` whose names start with `test_an_early_upgrade`.
+**Tests.** Those of `tests/learning/test_stability.py` whose names start with `test_an_early_upgrade`.

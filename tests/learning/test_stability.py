@@ -114,7 +114,7 @@ def test_saturated_binary_heads_recover_without_validation_subjects(tmp_path, fi
     assert_outcomes_recover(federation)
 
 
-def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None):
+def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None, has_migration=False):
     """Return the largest fall of the lowest R² after an upgrade from release 0.2.0 at `version`."""
     federation = create_sites(directory, 2, 2000, seed=seed)
     for index in range(version):
@@ -127,6 +127,9 @@ def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None):
         replace(federation.manifest, learning_state=state),
         None,
     )
+    if has_migration:
+        features = [replace(feature, unit="mg") for feature in federation.definition.features]
+        federation.manifest, federation.model = create_migrated_version(federation, directory, features)
     scores = [compute_lowest_r2(federation)]
     for _ in range(4):
         federation.run_round()
@@ -147,6 +150,11 @@ def test_an_early_upgrade_keeps_the_scores_with_any_seed(tmp_path):
 
 def test_an_early_upgrade_keeps_the_scores_although_the_pending_change_has_no_trust_radius(tmp_path):
     assert measure_upgrade_drop(tmp_path, 3, pending_gain=20) < 0.02
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its cycle has no measurement rounds")
+def test_an_early_upgrade_keeps_the_scores_if_a_migration_precedes_its_first_round(tmp_path):
+    assert measure_upgrade_drop(tmp_path, 3, pending_gain=20, has_migration=True) < 0.02
 
 
 @pytest.mark.parametrize("cause", ["upgrade", "request"])
