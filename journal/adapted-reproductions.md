@@ -15,3 +15,5 @@ and ran six of the scripts against 0.3.1, where all 8 of their cases showed thei
 | A sum that is refused for ever | One log line | As strict | No |
 | A corrupt address file | The file's name | As strict | No |
 | The helper of the masked cases | It returns no samples | No caller uses them | No |
+
+All 132 controls hold on 0.4.2. Four needed a further change: two printed an R² that is now rightly absent, and two scored a custom encoder without `--permit-encoder`.

@@ -75,5 +75,5 @@ Each change was read by someone who did not write it.
 | A failed `exclude-absent` | It fails the one transaction, since no second batch exists | The same assertion, and the old code fails it |
 | `storage/test_corrupt_database.py`, a dispute | It required a halt where an expected failure required none. Its log is now purged | The old scenario passes without a halt, and the purged one is an expected failure |
 | `site/test_repeated_updates.py`, two copies | A copy that starts a round later rightly has a second total, so the test starts both together | The same 5 refused rounds and one charge |
-| The overload | The backlog also occupied the event loop | **Narrower**: the fix did not pass the old scenario |
+| The overload | The backlog also occupied the event loop | **Narrower**: the fix did not pass the old scenario. [Both now run and pass](overload-taken-for-absence.md) |
 | `conftest.py` | It closes a socket that asyncio accepts while its server closes | No assertion changed. The product runs on uvloop, which closes it |
