@@ -8,6 +8,7 @@ from mtfed.protocol.site_api import (
     HEARTBEAT,
     LIST_ENVELOPES,
     POLL,
+    PROBE,
     UPLOAD_ANSWER,
     KnownVersion,
 )
@@ -55,6 +56,9 @@ def test_a_background_request_may_be_overtaken_only_since_its_predecessor(path):
     [
         ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 2)], 0),
         ([(MANIFEST_PATH, 2), (POLL.path, 1)], 1),
+        ([(POLL.path, 2), (PROBE.path, 1), (POLL.path, 2)], 0),
+        ([(PROBE.path, 2), (POLL.path, 1)], 1),
+        ([(POLL.path, 2), (PROBE.path, 1), (POLL.path, 1)], 1),
         ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 1)], 1),
     ],
 )

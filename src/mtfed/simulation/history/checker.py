@@ -15,7 +15,7 @@ from mtfed.protocol.errors import ErrorCode, VerificationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import HEARTBEAT, LIST_ENVELOPES, REGISTER_TASKS, UPLOAD_ANSWER
+from mtfed.protocol.site_api import HEARTBEAT, LIST_ENVELOPES, PROBE, REGISTER_TASKS, UPLOAD_ANSWER
 from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
 from mtfed.simulation.history.masks import check_masks
 from mtfed.simulation.history.observer import Observation
@@ -194,7 +194,7 @@ def _is_concurrent(request: Request) -> bool:
         return request.requested_version <= request.known_version.version or request.path.endswith(
             "/manifest"
         )
-    return request.is_passive_poll
+    return request.is_passive_poll or request.path == PROBE.path
 
 
 def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:
