@@ -84,6 +84,7 @@ The single moderate outcome of the table then has 81 for 120. The other rows cha
 
 **Not fixed.** A custom or pretrained encoder has no input decay. On the padded PhysioNet 2012, an MLP with LayerNorm ended at -.13, and at -.06 with that decay on its first matrix, which lowered two generated outcomes by .03.
 With 40 codes and 1,200 subjects, a moderate outcome still ends far below its best. Both are expected failures.
-So is an outcome beside precise regressions, which now overfits in later cycles: one decay cannot suit both.
+So is an outcome beside precise regressions, which now overfits in later cycles: one decay cannot suit both. With the final exponent, the tester's three `growth` cycles end .02 to .07 below release 0.4.2.
+With site processes, the U-shaped signal was still missed on two seeds that had failed before, and found on two others. Release 0.4.2 missed it in 1 of 6 runs. The cause is not established, and it is an expected failure.
 
 **Tests.** `tests/learning/test_many_codes.py`, and `test_a_strong_outcome_with_100_codes_is_not_overconfident`.

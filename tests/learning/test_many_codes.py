@@ -95,7 +95,17 @@ def test_further_cycles_do_not_underfit_precise_regressions_beside_sparse_codes(
     assert np.mean(skills[1:]) > skills[0] - 0.015, skills
 
 
-def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(tmp_path):
+@pytest.mark.parametrize(
+    "site_size",
+    [
+        2400,
+        pytest.param(
+            1200,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cycle misses the square"),
+        ),
+    ],
+)
+def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(tmp_path, site_size):
     def create_single_results(subject_count, seed):
         rows = create_rows(subject_count, labels, seed=seed)
         for channels in (BIN_VALUES, BIN_MASKS):
@@ -103,7 +113,7 @@ def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(t
         return rows
 
     labels = LABELS | {"level": draw_square}
-    datasets = [create_single_results(2400, seed) for seed in range(2)]
+    datasets = [create_single_results(site_size, seed) for seed in range(2)]
     federation = create_federation(tmp_path, TASKS | {"level": REGRESSION}, datasets)
     finish_cycle(federation)
     assert compute_skill(federation, "level", create_single_results(2000, 1000)) > 0.25
