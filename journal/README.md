@@ -86,10 +86,12 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 
 Each entry says who found a bug, how it showed, its cause, the fix or the failed attempts, the cost and the test.
 
+- [Only the abnormal results of a code lost their values](abnormal-results-lost-their-values.md)
 - [A replica exited while its disk was being exchanged](absent-data-directory.md)
 - [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
 - [Reproduction scripts that no longer fitted the fixed programs](adapted-reproductions.md)
 - [A further code of the schema removed a static one](added-code-removed-a-static-one.md)
+- [A weak task hardly learned the codes that a migration added](added-codes-not-learned.md)
 - [Adding the diagnosis 38.9 deleted 038.9](added-diagnosis-deleted-another.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
@@ -118,10 +120,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A spent privacy budget started again](budget-restart.md)
 - [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
 - [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
+- [A cancelled migration stayed on disk](cancelled-migration-stayed.md)
 - [A majority never became ready, because it waited for an expired blob](catch-up-waited-for-an-expired-blob.md)
+- [A non-reactive pupil stopped a site](category-taken-for-a-negative.md)
 - [`admin apply` ignored other `initial_weights`](changed-initial-weights-ignored.md)
 - [An independent reading of the changed tests](changed-tests-review.md)
 - [The checker reported the release of an outdated head](checker-blamed-an-outdated-head.md)
+- [The checker took an overtaken probe for a site that went back](checker-blamed-an-overtaken-probe.md)
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
@@ -131,8 +136,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Two running copies spent a budget on refused rounds](copies-drained-the-budget.md)
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
+- [Corrected data started no cycle (partly open)](corrected-data-started-no-cycle.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
+- [A correction deleted the result in another unit](correction-deleted-another-unit.md)
 - [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
 - [A corrupt record of an invitation spoiled the next invitation](corrupt-invitation-record.md)
 - [A spent budget registered another count than an unspent one](count-of-a-spent-budget.md)
@@ -144,6 +151,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A daily code at 00:00 UTC leaked its task's labels](daily-label-code-in-utc.md)
 - [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
 - [A dated correction missed a local midnight in a UTC column](dated-correction-in-a-utc-column.md)
+- [A dated label used an hour of later results in summer](dated-label-in-summer.md)
+- [A dated result replaced a timed one at 00:00](dated-result-replaced-a-midnight.md)
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
 - [A date ended in UTC although the offset was stated](day-ended-in-utc.md)
@@ -166,6 +175,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The steps of a downgrade revived a replaced key](downgrade-revived-a-key.md)
 - [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
 - [`apply --dry-run` accepted a removed task with another type](dry-run-accepted-a-changed-task.md)
+- [Release 0.4.2 could not read an earlier release's migration](earlier-migrations-unreadable.md)
+- [An earlier release could rotate a cluster's credentials](earlier-release-rotated-credentials.md)
+- [An offset of one hour was ignored beside `format_version`](edited-offset-of-one-hour.md)
 - [A replica stayed ready after its blob directory was emptied](emptied-blob-directory.md)
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
 - [A custom encoder differed in each process](encoder-that-differs-by-process.md)
@@ -173,6 +185,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
+- [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
 - [Each failed backup needed more space](failed-backups-grew.md)
@@ -182,13 +195,16 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
+- [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
 - [A briefly full disk halted a bare majority for good](full-disk-in-a-bare-majority.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
+- [A TCP gateway kept sites at a replica that was not ready](gateway-pinned-to-an-unready-replica.md)
 - [One paused replica behind a gateway stopped the rounds](gateway-with-a-paused-replica.md)
 - [A gestational age was refused as an outcome](gestational-age-refused.md)
+- [Under a budget, the times of writes decided when subjects were counted](growth-detector.md)
 - [Under a budget, appended data made the model worse](growth-under-a-budget.md)
 - [The surviving copy of a site dropped every update](halt-after-a-lost-claim.md)
 - [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
@@ -196,6 +212,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
+- [The import ignored a column of text results, and merged two wide columns](ignored-text-and-repeated-columns.md)
 - [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)
 - [A prediction depended on who else was scored](indicator-depended-on-other-subjects.md)
@@ -213,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A full disk and a lagging member halted a cold start](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
 - [A last row without a value erased a result](last-row-erased-a-result.md)
+- [Data that arrives after the first cycle is learned less well](late-data-at-a-low-rate.md)
 - [A wrong key holder that always answered last was never noticed](late-wrong-key-holder.md)
 - [A leader that could not work kept its role](leader-that-cannot-work.md)
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
@@ -237,6 +255,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
 - [Under a budget, pH with the default scaling is worse than a constant (open)](narrow-label-under-a-budget.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
+- [A site that was newer than its replicas was told to upgrade](newer-site-called-too-old.md)
 - [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)
 - [A round's second update had new noise on the same data, or the same noise on other data](noise-keyed-by-values.md)
 - [Two updates for one round had the same noise](noise-of-a-second-update.md)
@@ -265,8 +284,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
 - [Every user could read an adapted export](private-exports.md)
+- [What the fixes of 0.4.3 cost in the standard experiments](quality-of-0.4.3.md)
 - [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
+- [A rare measurement silently became a code without values](rare-measurement-without-a-scaling.md)
 - [A transient read error deleted an intact blob](read-error-deleted-blob.md)
 - [A replica was ready without all of its blobs](ready-without-all-blobs.md)
 - [`recover` dropped intact versions](recover-dropped-intact-versions.md)
@@ -276,9 +297,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
+- [A removed task kept its diverged head](removed-head-missed-the-reset.md)
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
 - [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
+- [Appending another tool's rows again was refused, or changed them](repeated-rows-of-another-tool.md)
 - [Replacing a majority locked out an intact replica](replaced-majority.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
@@ -303,13 +326,16 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
 - [A binary head stayed worse than a constant after a high learning rate](saturated-heads.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
+- [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
+- [Several weak tasks ended further below a constant than one](several-weak-tasks.md)
 - [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
 - [The coordinator saw single sites under masks](single-sites-under-masks.md)
 - [`site audit` reported genuine updates, and passed versions that it had skipped](site-audit-coverage.md)
 - [An error text that was not UTF-8, or a panic of Polars, ended `site run`](site-error-text.md)
 - [`site export` went back to an older version, or stayed at one](site-export-order.md)
 - [One flipped bit in a site's file stopped it for good](site-file-checksums.md)
+- [`invite --sites-file` invited revoked sites](site-list-undid-a-revocation.md)
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
 - [A power loss at a site could lose an exported version](site-power-loss.md)
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
@@ -327,6 +353,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Sites that returned one after another never reached the head](staggered-return.md)
 - [A head that missed the reset round ruined the new model](stale-head-missed-the-reset.md)
 - [A diverged member answered a stale read, or delayed its peers' reads](stale-read-of-a-diverged-member.md)
+- [Stating the offset turned dates at 00:00 UTC into times](stated-offset-made-dates-times.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
 - [An outcome that never has a time leaked as a static code](static-outcomes.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
@@ -334,7 +361,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A stored text refused every append](stored-text-in-liters.md)
 - [A few dates at 00:00 hid among other subjects' results](stray-dates.md)
 - [One 9 made `yes` and `no` the same event](stray-number-in-a-flag.md)
+- [A predictable task with many codes ended worse than a constant](strong-outcome-memorized.md)
 - [A summer date in UTC was known from its start](summer-dates-in-utc.md)
+- [One subject moved some sums by more than their noise covered](sums-beyond-their-noise.md)
 - [`10⁵` was imported as 105](superscript-read-as-a-digit.md)
 - [A suspension for the encoder's delta also removes the site's head terms](suspension-removes-head-terms.md)
 - [Under a budget, a task that started with few labels never joined](task-counted-too-early.md)
@@ -351,6 +380,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
+- [The unmeasured cells of an unpivoted table become events](unmeasured-cells-became-events.md)
 - [An unreadable or full disk kept the others from a cold start](unreadable-disk-blocked-cold-start.md)
 - [One replica dropped a migration after a read error, and halted on a lost plan](unreadable-migration-and-plan.md)
 - [A restore revived a key whose revocation had ended in an error](unrecorded-revocation.md)

@@ -77,3 +77,12 @@ Each change was read by someone who did not write it.
 | `site/test_repeated_updates.py`, two copies | A copy that starts a round later rightly has a second total, so the test starts both together | The same 5 refused rounds and one charge |
 | The overload | The backlog also occupied the event loop | **Narrower**: the fix did not pass the old scenario. [Both now run and pass](overload-taken-for-absence.md) |
 | `conftest.py` | It closes a socket that asyncio accepts while its server closes | No assertion changed. The product runs on uvloop, which closes it |
+
+## From 0.4.2 to 0.4.3
+
+| Test in `tests/` | Change | Judgment of an independent reader |
+|---|---|---|
+| `learning/test_reported_metrics.py`, a removed code | One test required the earlier version as the best, and an expected failure a later one, on identical updates. They are merged | Two assertions are reversed. After a mistaken removal only the alert names the better version, which is a known issue |
+| `model/test_private_training.py`, the cross-validation sums | It checks the noise of a round and the constant offset separately | As strict |
+| `site/test_recounts.py` | It asserted the replaced schedule of counts | Its 1,000 late labels miss a small growth, which has its own expected failure |
+| `learning/test_pooled_fixed_point.py`, an hourly outcome under a budget | An expected failure passed by chance, and now bounds each draw | It shows noise, and cannot show a bias |
