@@ -6,7 +6,10 @@
 [closed the connection](gateway-pinned-to-an-unready-replica.md), so the next one, created at version 4, waited 1.7 s for a new connection. Meanwhile the main loop installed version 5 and polled another replica.
 The checker knew that passive polls and manifest downloads can be overtaken, but not that probes can.
 
-**Fix.** A probe is judged like those. Several can be in flight at once, so the rule for requests that are sent one at a time does not apply.
+**Fix.** A probe must name at least the version that its site had 30 s earlier, which is its longest usual timeout. Several can be in flight at once, so the rule for requests that are sent one at a time does not apply.
 A site that has really gone back still shows it in its next poll, and no later poll may name an older version than a probe.
 
-**Test.** The cases with a probe in `test_only_a_request_that_was_overtaken_may_name_an_older_version`. The fault test is unchanged.
+**Review.** An independent reader confirmed the cause, and replayed the record. A first version gave probes no lower bound, and that reader proposed the timeout.
+By reading, a list of tagged versions and two hedged copies of a background request could be blamed in the same way. No run has shown that.
+
+**Tests.** `test_a_probe_cannot_be_overtaken_for_longer_than_its_timeout`. The cases with a probe in `test_only_a_request_that_was_overtaken_may_name_an_older_version`. The fault test is unchanged.

@@ -1,6 +1,7 @@
 """The history checker's rules for concurrent requests and for downloads in segments."""
 
 import pytest
+from msgspec.structs import replace
 
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.site_api import (
@@ -64,6 +65,14 @@ def test_a_background_request_may_be_overtaken_only_since_its_predecessor(path):
 )
 def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, violation_count):
     assert len(list(_check_version_order(create_requests(requests)))) == violation_count
+
+
+def test_a_probe_cannot_be_overtaken_for_longer_than_its_timeout():
+    poll, probe = create_requests([(POLL.path, 5), (PROBE.path, 4)])
+    assert list(_check_version_order([poll, replace(probe, time=29)])) == []
+    assert list(_check_version_order([poll, replace(probe, time=31)])) == [
+        "site went back from version 5 to 4"
+    ]
 
 
 def create_partial_response(byte_range, body):

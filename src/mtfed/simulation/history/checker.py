@@ -25,6 +25,8 @@ MAXIMUM_VIOLATION_COUNT = 50
 
 _BACKGROUND_PATHS = (HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path)
 """A site sends each of these one at a time, beside its main loop."""
+_MAXIMUM_PROBE_DELAY_SECONDS = 30.0
+"""A site's longest timeout of a short request."""
 
 
 class Violation(Struct, frozen=True, kw_only=True):
@@ -164,6 +166,7 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
     times, highest_versions = [-math.inf], [0]
     site_versions: dict[str, int] = {}
     versions_at_previous: dict[tuple[str, str], int] = {}
+    first_times: dict[str, dict[int, float]] = defaultdict(dict)
     for event in events:
         if isinstance(event, Response) and event.latest is not None:
             expected = highest_versions[bisect.bisect_left(times, event.request.time) - 1]
@@ -176,6 +179,11 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
             version, site_version = event.known_version.version, site_versions.get(event.client, 0)
             expected = 0 if _is_concurrent(event) else site_version
             site_versions[event.client] = max(version, site_version)
+            first_times[event.client].setdefault(version, event.time)
+            if event.path == PROBE.path:  # Several can be in flight, each until its timeout.
+                cutoff = event.time - _MAXIMUM_PROBE_DELAY_SECONDS
+                earlier_versions = [item for item, time in first_times[event.client].items() if time < cutoff]
+                expected = min(site_version, max(earlier_versions, default=0))
             if event.path in _BACKGROUND_PATHS:  # It was created after the previous one had been sent.
                 expected = versions_at_previous.get((event.client, event.path), 0)
                 versions_at_previous[event.client, event.path] = site_versions[event.client]
@@ -185,6 +193,7 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
                 versions_at_previous |= {(event.client, path): version for path in _BACKGROUND_PATHS}
         elif isinstance(event, FaultChanged) and (event.kind, event.state) == ("lose_state", "started"):
             site_versions |= dict.fromkeys(event.targets, 0)
+            first_times.update({name: {} for name in event.targets})
             versions_at_previous |= {(name, path): 0 for name in event.targets for path in _BACKGROUND_PATHS}
 
 
@@ -194,7 +203,7 @@ def _is_concurrent(request: Request) -> bool:
         return request.requested_version <= request.known_version.version or request.path.endswith(
             "/manifest"
         )
-    return request.is_passive_poll or request.path == PROBE.path
+    return request.is_passive_poll
 
 
 def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:
