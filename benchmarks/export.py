@@ -18,7 +18,6 @@ from pathlib import Path
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import create_genesis_manifest
-from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
 from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.model.inference.export import export_model, load_export
 from mtfed.protocol.base import T
@@ -26,6 +25,7 @@ from mtfed.protocol.definition import Definition, Layout, Subspace, TensorSpec
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.storage.files import write_atomically
+from mtfed.updates.codes import STEP_BITS, UPDATE_SIZE
 
 TENSOR_COUNT = 16
 REPETITION_COUNT = 4

@@ -11,9 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.data.dataset import load_site_dataset
+from mtfed.learning.metrics import summarize_validation
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.export import Export, load_export
@@ -21,6 +20,7 @@ from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationSummary
+from mtfed.tasks.statistics import create_terms, flatten_terms
 
 SEED_COUNT = 50
 

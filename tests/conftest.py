@@ -8,7 +8,7 @@ import msgspec
 import pytest
 import torch
 
-from mtfed.aggregation import schedule
+from mtfed.learning import schedule
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.cluster import run_cluster

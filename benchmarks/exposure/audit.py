@@ -12,7 +12,6 @@ import torch
 from scipy.stats import binomtest
 
 from benchmarks.quality.cohort import load_cohort
-from mtfed.aggregation.planning import create_assignment
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import VALUE_LIMIT
@@ -23,6 +22,7 @@ from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
 from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.updates.assignments import create_assignment
 
 _CANARY_ROW_COUNT = 300
 

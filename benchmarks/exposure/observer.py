@@ -14,13 +14,13 @@ from torch.overrides import TorchFunctionMode
 
 from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
-from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.codec import compute_training_encoder, get_training_head
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.protocol.definition import Definition
+from mtfed.tasks.statistics import create_terms, flatten_terms
 
 _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""

@@ -12,13 +12,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.exposure.probes import TASKS, Probe
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import Terms, flatten_terms
-from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
+from mtfed.tasks.statistics import Terms, flatten_terms
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult
 
 _FIRST_ABSENT_AGE = 4
 _SINGLE_ABSENCE_ROUND_COUNT = 4

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from benchmarks.quality.pooling import PooledRows, pool_datasets
 from benchmarks.quality.scoring import Outputs, TaskResult, measure_outputs
 from mtfed.codec import Model
-from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_dataset
 from mtfed.data.features import FEATURE_FORMAT_VERSION
+from mtfed.data.features.cache import read_cache, write_cache
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder

@@ -10,13 +10,13 @@ import typer
 from msgspec.structs import replace
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import flatten_terms
-from mtfed.aggregation.updates import TrainingResult
 from mtfed.cli.output import print_json
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult
 
 WARMUP_ROUND_COUNT = 2
 """Version 0 has no heads, and so hardly any encoder gradient."""

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.optimizer import NesterovMomentum, Transform, WeightDecay
-from mtfed.aggregation.weights import normalize_weights
+from mtfed.learning.optimizer import NesterovMomentum, Transform, WeightDecay
+from mtfed.learning.weights import normalize_weights
 from mtfed.protocol.base import Struct
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import CodecSettings, Settings

@@ -15,10 +15,9 @@ from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.fedavg import FedAvg
 from benchmarks.quality.scoring import Outputs
 from benchmarks.quality.variations import DataVariation, vary_cohort
-from mtfed.aggregation.affinity import update_affinity
-from mtfed.aggregation.optimizer import create_optimizer
-from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model
+from mtfed.learning.affinity import update_affinity
+from mtfed.learning.optimizer import create_optimizer
 from mtfed.protocol.base import Struct
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
@@ -26,6 +25,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.storage.files import write_atomically
+from mtfed.updates.encoding import TrainingResult
 
 _CHECKPOINT_ATTRIBUTES = (
     "model",

@@ -13,12 +13,12 @@ from collections.abc import Callable
 import numpy as np
 
 from mtfed import codec
-from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
 from mtfed.cli.output import print_table
 from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.definition import Layout, Subspace
+from mtfed.updates.codes import STEP_BITS, UPDATE_SIZE
 
 SIGN_SEED = codec.derive_sign_seed(0, 1, "uplink")
 CODE_COUNT = 32

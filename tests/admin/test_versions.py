@@ -8,8 +8,8 @@ import pytest
 
 import mtfed
 from mtfed.admin.backup import open_backup
-from mtfed.aggregation.ranking import WARMUP_VERSION_COUNT
 from mtfed.cli.output import format_time
+from mtfed.learning.ranking import WARMUP_VERSION_COUNT
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError

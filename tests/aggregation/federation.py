@@ -6,9 +6,7 @@ import msgspec
 import numpy as np
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
-from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.terms import create_terms, flatten_terms
-from mtfed.aggregation.updates import TrainingResult, encode_update, validate_update
+from mtfed.aggregation.planning import plan_round
 from mtfed.codec import Model, compute_training_encoder, create_initial_model
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import encode, hash_bytes
@@ -16,6 +14,9 @@ from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpe
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult, encode_update, validate_update
 
 LAYOUT = Layout(
     tensors=(

@@ -10,12 +10,12 @@ import sys
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.aggregation.updates import parse_segments, validate_update
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, RequestError, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Update
+from mtfed.updates.encoding import parse_segments, validate_update
 from tests.aggregation.federation import LAYOUT, SITE_IDS, Federation, is_model_finite
 from tests.support.system import limit_memory_growth
 

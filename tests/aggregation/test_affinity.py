@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.affinity import select_lending_tasks, update_affinity
-from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
+from mtfed.learning.affinity import select_lending_tasks, update_affinity
+from mtfed.learning.heads import WARMUP_ROUND_COUNT
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import LearningState, TaskSettings

@@ -9,16 +9,16 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mtfed.aggregation.optimizer import NesterovMomentum
-from mtfed.aggregation.sums import UpdateSum
-from mtfed.aggregation.terms import flatten_terms
-from mtfed.aggregation.updates import get_update_size
 from mtfed.codec import apply_step, compute_training_encoder, hash_model, parse_model, serialize_model
+from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.settings import Settings
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates.encoding import get_update_size
+from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import (
     LARGE_DEFINITION,
     LAYOUT,

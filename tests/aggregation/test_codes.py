@@ -6,17 +6,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.codes import UPDATE_SIZE
-from mtfed.aggregation.ranges import RangeOverflowError, check_range
-from mtfed.aggregation.segments import get_segment_formats
-from mtfed.aggregation.sums import UpdateSum
-from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec import compute_training_encoder
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum, encode_rotated
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
 from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates.codes import UPDATE_SIZE
+from mtfed.updates.ranges import RangeOverflowError, check_range
+from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, STEP_SCALE, TASKS, Federation
 
 PARAMETER_COUNT = LARGE_DEFINITION.layout.parameter_count

@@ -11,18 +11,18 @@ from scipy.special import expit, logit
 from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.metrics import roc_auc_score
 
-from mtfed.aggregation.heads import update_heads
-from mtfed.aggregation.lending import _WEIGHT_VARIANCE
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import NOISE_SCALE, create_terms
-from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
 from mtfed.data.dataset import Dataset
+from mtfed.learning.heads import update_heads
+from mtfed.learning.lending import _WEIGHT_VARIANCE
 from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
+from mtfed.tasks.statistics import NOISE_SCALE, create_terms
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch", "endless_cycle")

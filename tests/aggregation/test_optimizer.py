@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from mtfed.aggregation.optimizer import EncoderStep, HashedGain, NesterovMomentum, WeightDecay
+from mtfed.learning.optimizer import EncoderStep, HashedGain, NesterovMomentum, WeightDecay
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from tests.codec.samples import create_layout
 

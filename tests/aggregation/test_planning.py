@@ -5,13 +5,14 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import compute_quorums, create_assignment, select_members
-from mtfed.aggregation.weights import compute_task_shares, compute_task_weights, estimate_event_counts
+from mtfed.aggregation.planning import compute_quorums, select_members
+from mtfed.learning.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettings
 from mtfed.protocol.rounds import PLAN_VERSION, Assignment, OutdatedPlanError, RoundPlan, decode_plan
 from mtfed.protocol.settings import Settings, SiteSettings
+from mtfed.updates.assignments import create_assignment
 from tests.aggregation.federation import RARE_SITE_IDS, SITE_IDS, TASKS, Federation
 
 LABEL_COUNTS = strategies.dictionaries(

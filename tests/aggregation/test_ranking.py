@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.ranking import ALERT_VERSION_COUNT, WARMUP_VERSION_COUNT, VersionRanking
+from mtfed.learning.ranking import ALERT_VERSION_COUNT, WARMUP_VERSION_COUNT, VersionRanking
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.listings import extract_ranking_input

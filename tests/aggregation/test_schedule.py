@@ -9,15 +9,15 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.schedule import plan_cycle
-from mtfed.aggregation.shift import select_validation_scope
 from mtfed.codec import UNCHANGED_STEP
+from mtfed.learning.schedule import plan_cycle
+from mtfed.learning.shift import select_validation_scope
 from mtfed.model.noise import derive_key
 from mtfed.model.training.validation import add_shared_noise, add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
+from mtfed.updates.assignments import create_assignment
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 MAXIMUM_CYCLE_LENGTH = 80
@@ -457,7 +457,7 @@ def test_the_slow_sites_of_two_tasks_do_not_start_cycles_in_turn():
 
 
 def test_a_deferred_cycle_starts_after_a_growing_backoff(monkeypatch):
-    monkeypatch.setattr("mtfed.aggregation.returns._MINIMUM_BACKOFF_VERSION_COUNT", 40)
+    monkeypatch.setattr("mtfed.learning.returns._MINIMUM_BACKOFF_VERSION_COUNT", 40)
     federation = create_federation_with_two_large_sites()
     federation.finish_cycle(site_ids=SITE_IDS[1:7])
     indexes = [index for index in range(150) if run_with_slow_sites(federation, 1, SITE_IDS[:1])]

@@ -5,11 +5,11 @@ import sys
 import msgspec
 import pytest
 
-from mtfed.aggregation.terms import flatten_terms
-from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates.encoding import get_update_size, validate_update
 from tests.aggregation.federation import (
     DEFINITION,
     LARGE_DEFINITION,

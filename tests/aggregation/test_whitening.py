@@ -3,9 +3,9 @@ import functools
 import numpy as np
 import pytest
 
-from mtfed.aggregation.linear_algebra import multiply_matrices
-from mtfed.aggregation.schedule import compute_whitening_damping
-from mtfed.aggregation.whitening import BLOCK_WIDTH, whiten_step
+from mtfed.learning.linear_algebra import multiply_matrices
+from mtfed.learning.schedule import compute_whitening_damping
+from mtfed.learning.whitening import BLOCK_WIDTH, whiten_step
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import Layout, TensorSpec
 

@@ -1,6 +1,6 @@
 """A replica build whose first training cycle never ends, for tests in which every round must train."""
 
-from mtfed.aggregation import schedule
+from mtfed.learning import schedule
 
 
 def prepare_fork():

@@ -1,6 +1,6 @@
 """A replica build whose first range is too narrow, so that the first round overflows."""
 
-from mtfed.aggregation import codes
+from mtfed.updates import codes
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 

@@ -11,11 +11,11 @@ from mtfed.admin.backup import create_backup, open_backup
 from mtfed.admin.client import AdminClient
 from mtfed.admin.export import export_version
 from mtfed.admin.restore import restore_cluster
-from mtfed.aggregation.schedule import RESTART_PEAK_RATE
 from mtfed.codec import apply_verified_step
 from mtfed.coordinator.replica import run_replica
 from mtfed.data.dataset import load_dataset
 from mtfed.data.schema import read_features, write_features
+from mtfed.learning.schedule import RESTART_PEAK_RATE
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.export import load_export

@@ -14,14 +14,14 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
-from mtfed.data.directory import compute_fingerprint
-from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.importing import shards
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
-from mtfed.data.local_times import read_zone_record
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.directory import compute_fingerprint
+from mtfed.data.meds.identifiers import read_original_identifiers
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.meds_writer import write_table
+from mtfed.data.rules.local_times import read_zone_record
 from mtfed.protocol.errors import ConfigurationError, DataError, StorageError
 
 HEADER = "subject_id,time,code,numeric_value,unit\n"

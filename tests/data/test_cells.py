@@ -4,8 +4,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from mtfed.data.csv_input.numbers import parse_number, split_result
-from mtfed.data.csv_input.times import parse_time
+from mtfed.data.sources.csv.numbers import parse_number, split_result
+from mtfed.data.sources.csv.times import parse_time
 
 
 @pytest.mark.parametrize(

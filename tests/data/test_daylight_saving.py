@@ -9,8 +9,8 @@ import polars as pl
 import pytest
 
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
-from mtfed.data.directory import compute_fingerprint
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.directory import compute_fingerprint
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.errors import DataError
 from mtfed.simulation.dataset_partition import partition_dataset

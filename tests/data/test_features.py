@@ -9,9 +9,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mtfed.data.codes import CodeMatcher
-from mtfed.data.event_table import EventFeatures
-from mtfed.data.extraction import EventTableBuilder
 from mtfed.data.features import (
     BIN_EDGE_HOURS,
     BIN_MASKS,
@@ -21,6 +18,9 @@ from mtfed.data.features import (
     LOG_COUNT,
     VALUE_LIMIT,
 )
+from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.features.extraction import EventTableBuilder
+from mtfed.data.rules.codes import CodeMatcher
 from mtfed.protocol.definition import FeatureSpec
 from tests.data.samples import (
     FEATURES,
@@ -142,10 +142,10 @@ def test_letter_case_is_ignored_unless_the_schema_distinguishes_it():
 
 
 def test_long_series_in_many_batches_and_temporary_files_match_their_definition(tmp_path, monkeypatch):
-    monkeypatch.setattr("mtfed.data.parquet.BATCH_ROW_COUNT", 300)
-    monkeypatch.setattr("mtfed.data.extraction.BUCKET_EVENT_COUNT", 200)
-    monkeypatch.setattr("mtfed.data.extraction.SPOOL_SIZE", 100)
-    monkeypatch.setattr("mtfed.data.event_table.RESIDENT_SIZE_LIMIT", 0)
+    monkeypatch.setattr("mtfed.data.meds.parquet.BATCH_ROW_COUNT", 300)
+    monkeypatch.setattr("mtfed.data.features.extraction.BUCKET_EVENT_COUNT", 200)
+    monkeypatch.setattr("mtfed.data.features.extraction.SPOOL_SIZE", 100)
+    monkeypatch.setattr("mtfed.data.features.event_table.RESIDENT_SIZE_LIMIT", 0)
     generator = np.random.default_rng(0)
     events = [
         (index % 5, subtract_hours(hours), "HR", None if value < 65 else value)

@@ -12,11 +12,12 @@ import pytest
 from pyarrow import parquet
 
 from mtfed.data.dataset import list_tasks
-from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.importing import parsing, shards
+from mtfed.data.importing import shards
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.identifiers import read_original_identifiers
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.sources import parsing
 from mtfed.protocol.errors import ConfigurationError, DataError
 
 HEADER = "subject_id,time,code,numeric_value\n"

@@ -7,9 +7,9 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from mtfed.data.codes import CodeMatcher
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
-from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.codes import CodeMatcher
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning
 from tests.data.samples import NOW, TASKS, create_events, create_labels, subtract_hours, write_meds

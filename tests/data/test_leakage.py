@@ -15,7 +15,7 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning

@@ -15,9 +15,9 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.parquet import ParquetReader
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.meds_writer import write_table
-from mtfed.data.parquet import ParquetReader
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.simulation.synthetic import synthesize_cohort

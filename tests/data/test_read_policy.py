@@ -9,7 +9,7 @@ import pytest
 from mtfed.data.dataset import compute_fingerprint, load_site_dataset
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError

@@ -2,9 +2,9 @@
 
 import pytest
 
-from mtfed.data.codes import CodeMatcher
 from mtfed.data.derivation import combine_summaries, derive_features
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.schema import read_features, read_new_features
 from mtfed.data.summary import summarize_site
 from mtfed.protocol.definition import FeatureSpec

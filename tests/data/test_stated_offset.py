@@ -12,7 +12,7 @@ from pyarrow import parquet
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError

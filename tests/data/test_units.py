@@ -7,13 +7,13 @@ from msgspec import UNSET
 
 from mtfed.data.dataset import load_dataset, load_site_dataset
 from mtfed.data.derivation import combine_summaries, derive_features
-from mtfed.data.directory import LABEL_UNIT_FILE, read_label_unit
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.label_scale import compute_label_limit, find_misscaled_tasks
+from mtfed.data.labels.scale import compute_label_limit, find_misscaled_tasks
+from mtfed.data.meds.directory import LABEL_UNIT_FILE, read_label_unit
+from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.schema import read_features, write_features
 from mtfed.data.summary import CodeSummary, SiteSummary, ValueSummary, read_summary, summarize_site
-from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning

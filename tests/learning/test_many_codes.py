@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 
-from mtfed.aggregation import schedule
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
+from mtfed.learning import schedule
 from mtfed.site.configuration import Policy
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (

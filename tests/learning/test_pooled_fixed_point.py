@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training import sampling
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.configuration import Policy, PrivacyBudget
+from mtfed.tasks.statistics import NOISE_SCALE, flatten_terms
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,

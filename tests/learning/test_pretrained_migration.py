@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.upgrade import is_measurement_round
+from mtfed.learning.upgrade import is_measurement_round
 from mtfed.protocol.learning import LearningState
 from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value
 

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.ranking import VersionRanking
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.ranking import VersionRanking
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.task_types import create_task_type

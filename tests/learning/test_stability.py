@@ -8,11 +8,11 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.divergence import list_diverged_tasks
-from mtfed.aggregation.optimizer import NesterovMomentum, create_optimizer
-from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.divergence import list_diverged_tasks
+from mtfed.learning.optimizer import NesterovMomentum, create_optimizer
 from mtfed.protocol.learning import CycleReason
+from mtfed.updates.ranges import RangeOverflowError
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,

@@ -6,11 +6,11 @@ from unittest import mock
 
 import numpy as np
 
-from mtfed.aggregation import updates
-from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.errors import RequestError, RoundRefusedError
 from mtfed.site.rounds.training import DeclineError
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates import encoding as updates
 
 FACTOR = 1000
 _generator = np.random.default_rng(0)

@@ -6,7 +6,6 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from mtfed.aggregation.terms import SUBJECT_BOUND
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.optimizer import compute_largest_step_sum
 from mtfed.model.training.trainer import LocalTrainer
@@ -16,6 +15,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
+from mtfed.tasks.statistics import SUBJECT_BOUND
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")

@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.segments import get_segment_formats
 from mtfed.masking.shares import create_share
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.optimizer import LocalOptimizer
@@ -19,6 +18,7 @@ from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedEr
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.updates.segments import get_segment_formats
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 

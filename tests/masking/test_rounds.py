@@ -6,10 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.metrics import summarize_validation
 from mtfed.protocol.base import decode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import ClassCounts
@@ -19,6 +17,8 @@ from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
 

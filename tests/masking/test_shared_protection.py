@@ -10,15 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation import aggregate, planning
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.ranges import RangeOverflowError
-from mtfed.aggregation.terms import NOISE_SCALE
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.tasks.statistics import NOISE_SCALE
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.ranges import RangeOverflowError
 from tests.aggregation.federation import Federation
 from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.faults import corrupt_residues, run_faulty_round
@@ -252,7 +252,7 @@ def refuse_unmasked_sum(federation):
     plan, error = federation.open_round(), RangeOverflowError("the sum has overflowed", ())
     payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
     with (
-        mock.patch("mtfed.aggregation.sums.check_range", side_effect=error),
+        mock.patch("mtfed.updates.sums.check_range", side_effect=error),
         pytest.raises(RangeOverflowError),
     ):
         federation.commit_round(plan, payloads)

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import create_assignment
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.coordinator.api.status import _describe_cycle
 from mtfed.model.training.trainer import LocalTrainer
@@ -14,6 +13,7 @@ from mtfed.protocol.learning import AggregationSettings, CycleReason
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from mtfed.storage.records import SettingsRecord
+from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.test_shared_protection import COMMON_TASK, create_dominated_federation
 

@@ -7,12 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import AmbiguousAnswersError, check_third_answer
-from mtfed.aggregation.segments import get_segment_formats
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum, compute_checksum
 from mtfed.masking.shares import combine_shares, create_share, generate_stream
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT, Answer, MaskingTerms, SegmentTerms
+from mtfed.updates.segments import get_segment_formats
 from tests.aggregation.federation import Federation
 from tests.coordinator.test_key_holder_selection import Sites
 

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.learning.metrics import summarize_validation
 from mtfed.model.training.validation import NOISE_SCALES, add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
+from mtfed.tasks.statistics import create_terms, flatten_terms
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")

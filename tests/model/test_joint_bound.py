@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 import torch
 
-from mtfed.aggregation.terms import BIAS_INPUT, OMITTED_INPUT
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound, sum_clipped_terms
+from mtfed.tasks.statistics import BIAS_INPUT, OMITTED_INPUT
 
 HEAD_SIZE = 3
 ERROR_WEIGHTS = np.array([0, 0, 1, 0, 0, 0, BIAS_INPUT / OMITTED_INPUT])

@@ -5,8 +5,8 @@ import dataclasses
 import numpy as np
 import pytest
 
-from mtfed.aggregation.terms import flatten_terms
 from mtfed.data.dataset import SiteDataset
+from mtfed.tasks.statistics import flatten_terms
 from tests.model.training_setup import (
     create_directive,
     create_round,

@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.evidence import OFFSET_FACTORS
-from mtfed.aggregation.terms import NOISE_SCALE, compute_noise_scale, flatten_terms
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.evidence import OFFSET_FACTORS
 from mtfed.model.evaluation import evaluate_model
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.tasks.statistics import NOISE_SCALE, compute_noise_scale, flatten_terms
 from tests.model.training_setup import TASKS, create_dataset, define_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")

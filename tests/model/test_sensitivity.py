@@ -5,11 +5,11 @@ import dataclasses
 import numpy as np
 import pytest
 
-from mtfed.aggregation.terms import NOISE_SCALE, SUBJECT_BOUND, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskState
+from mtfed.tasks.statistics import NOISE_SCALE, SUBJECT_BOUND, flatten_terms
 from tests.model.training_setup import (
     TASKS,
     create_dataset,

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 import torch
 
-from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.sampling import RowSampler
 from mtfed.model.training.targets import compute_targets
 from mtfed.site.configuration import Policy
 from mtfed.site.rounds.admission import admit_tasks
+from mtfed.tasks.statistics import NOISE_SCALE, flatten_terms
 from tests.model.training_setup import (
     TASKS,
     create_dataset,

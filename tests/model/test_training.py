@@ -8,15 +8,15 @@ import numpy as np
 import pytest
 import torch
 
-from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.terms import BIAS_INPUT, SUBJECT_BOUND, flatten_terms
 from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.metrics import summarize_validation
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, RowSampler
 from mtfed.protocol.learning import TaskState
+from mtfed.tasks.statistics import BIAS_INPUT, SUBJECT_BOUND, flatten_terms
 from tests.model.training_setup import (
     TASKS,
     create_dataset,

@@ -4,9 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from mtfed import codec
-from mtfed.aggregation.limits import compute_delta_limit
-from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
@@ -18,6 +15,9 @@ from mtfed.protocol.definition import FeatureSpec, Subspace
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.site.rounds.bounds import clip_deltas
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.limits import compute_delta_limit
+from mtfed.updates.ranges import RangeOverflowError
 from tests.aggregation.federation import Federation
 
 CODE_COUNT = 4

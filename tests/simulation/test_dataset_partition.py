@@ -7,7 +7,7 @@ import polars as pl
 import pytest
 
 from mtfed.data.dataset import list_tasks, load_dataset
-from mtfed.data.identifiers import read_original_identifiers
+from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.schema import read_features
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError

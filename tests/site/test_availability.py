@@ -8,7 +8,6 @@ import threading
 import msgspec
 import pytest
 
-from mtfed.aggregation.updates import encode_update
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
@@ -16,6 +15,7 @@ from mtfed.site.activity import read_activity
 from mtfed.site.loop import run_site
 from mtfed.site.rounds import progress
 from mtfed.site.state import SiteState
+from mtfed.updates.encoding import encode_update
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import (
     cancel_task,

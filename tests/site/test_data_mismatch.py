@@ -2,7 +2,7 @@
 
 import polars as pl
 
-from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.site.configuration import Policy
 from tests.site.federation import CODES, get_site_status, wait_until, write_dataset

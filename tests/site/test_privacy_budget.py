@@ -10,8 +10,6 @@ import pytest
 import scipy.stats
 
 from benchmarks.exposure.audit import audit_budget
-from mtfed.aggregation.segments import decode_terms
-from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec.residues import FIXED_POINT_TYPE
 from mtfed.model.encoders.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
@@ -23,6 +21,8 @@ from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, LedgerFile, PrivacyLedger
+from mtfed.tasks.statistics import flatten_terms
+from mtfed.updates.segments import decode_terms
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates

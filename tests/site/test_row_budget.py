@@ -8,7 +8,6 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import create_assignment
 from mtfed.model.training.row_budget import MINIMUM_HEAD_ROW_COUNT, RowBudget, RowLimits
 from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TrainingSettings
@@ -16,6 +15,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import create_dataset, define_federation
 

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.learning.metrics import summarize_validation
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks.statistics import create_terms, flatten_terms
 
 BINARY = TaskSettings(type="binary")
 REGRESSION = TaskSettings(type="regression", mean=10, std=2)

@@ -14,7 +14,7 @@ from pathlib import Path
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
 from mtfed.admin.invariants import check_round_sequence
-from mtfed.aggregation.ranking import VersionRanking
+from mtfed.learning.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
 from mtfed.protocol.definition import Definition

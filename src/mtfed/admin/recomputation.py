@@ -11,7 +11,6 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.backup import copy_blobs
 from mtfed.aggregation.aggregate import aggregate_round
 from mtfed.aggregation.answers import get_held_terms, validate_answer
-from mtfed.aggregation.updates import validate_update
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
@@ -20,6 +19,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan, decode_plan
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
+from mtfed.updates.encoding import validate_update
 
 
 async def recompute_version(archive: Archive, result: RoundResult, parent: VersionRecord) -> list[BlobKey]:

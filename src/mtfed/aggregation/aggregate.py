@@ -10,19 +10,19 @@ from dataclasses import dataclass
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
-from mtfed.aggregation.counts import compute_count_limits, limit_counts, list_subject_counts
-from mtfed.aggregation.evidence import update_cross_validation
-from mtfed.aggregation.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
-from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.aggregation.schedule import advance_cycle, list_outdated_tasks
-from mtfed.aggregation.shift import advance_validations
-from mtfed.aggregation.sums import ReadPayload, RoundSums, UpdateSum, list_task_sites
-from mtfed.aggregation.upgrade import encode_measurement_step, is_measurement_round
-from mtfed.aggregation.weights import MAXIMUM_LABEL_COUNT, compute_site_weight, normalize_weights
 from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
+from mtfed.learning.affinity import update_affinity
+from mtfed.learning.counts import compute_count_limits, limit_counts, list_subject_counts
+from mtfed.learning.evidence import update_cross_validation
+from mtfed.learning.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
+from mtfed.learning.optimizer import Transform, compute_encoder_step, create_optimizer
+from mtfed.learning.schedule import advance_cycle, list_outdated_tasks
+from mtfed.learning.shift import advance_validations
+from mtfed.learning.sums import RoundSums
+from mtfed.learning.upgrade import encode_measurement_step, is_measurement_round
+from mtfed.learning.weights import MAXIMUM_LABEL_COUNT, compute_site_weight, normalize_weights
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
@@ -30,6 +30,7 @@ from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
+from mtfed.updates.sums import ReadPayload, UpdateSum, list_task_sites
 
 
 @dataclass(frozen=True)

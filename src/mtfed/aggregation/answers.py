@@ -7,8 +7,6 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from mtfed.aggregation.limits import compute_exponent_limit
-from mtfed.aggregation.planning import create_assignment
 from mtfed.codec.residues import Residues, compute_checksum
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
@@ -26,6 +24,8 @@ from mtfed.protocol.errors import (
 )
 from mtfed.protocol.masking import ENCODER_SEGMENT, REQUIRED_ANSWER_COUNT, Answer, Envelope, MaskingTerms
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.limits import compute_exponent_limit
 
 _ANSWER_OVERHEAD = 4 * 1024**2
 """A bound on the names in an answer."""

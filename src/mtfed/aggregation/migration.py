@@ -3,10 +3,10 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.divergence import is_restart_pending
-from mtfed.aggregation.schedule import compute_migration_rate
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
+from mtfed.learning.divergence import is_restart_pending
+from mtfed.learning.schedule import compute_migration_rate
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError

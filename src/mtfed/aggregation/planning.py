@@ -1,4 +1,4 @@
-"""The plan of a round, and each site's part of it."""
+"""The plan of a round."""
 
 import math
 from collections import Counter
@@ -6,10 +6,6 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.affinity import plan_affinity
-from mtfed.aggregation.codes import plan_code, select_downlink_bits
-from mtfed.aggregation.divergence import list_diverged_tasks, select_learning_state
-from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
 from mtfed.aggregation.protection import (
     SitePolicy,
     can_train_encoder,
@@ -20,7 +16,10 @@ from mtfed.aggregation.protection import (
     scale_noise_variances,
     select_encoder_counts,
 )
-from mtfed.aggregation.schedule import (
+from mtfed.learning.affinity import plan_affinity
+from mtfed.learning.divergence import list_diverged_tasks, select_learning_state
+from mtfed.learning.heads import WARMUP_ROUND_COUNT
+from mtfed.learning.schedule import (
     RESTART_PEAK_RATE,
     compute_hashed_gain,
     compute_input_decay,
@@ -30,9 +29,7 @@ from mtfed.aggregation.schedule import (
     compute_whitening_damping,
     plan_cycle,
 )
-from mtfed.aggregation.segments import get_segment_formats
-from mtfed.aggregation.shift import select_validation_scope
-from mtfed.aggregation.weights import (
+from mtfed.learning.weights import (
     MAXIMUM_LABEL_COUNT,
     cap_label_counts,
     cap_site_weights,
@@ -45,12 +42,11 @@ from mtfed.aggregation.weights import (
     estimate_event_counts,
     estimate_noise_fraction,
     limit_task_weights,
-    normalize_weights,
     sum_training_shares,
 )
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
-from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
-from mtfed.protocol.learning import LearningState, TrainingDirective
+from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
@@ -60,13 +56,11 @@ from mtfed.protocol.masking import (
     MaskingTerms,
     SegmentTerms,
 )
-from mtfed.protocol.rounds import Assignment, Member, Quorums, RoundPlan
+from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
+from mtfed.updates.codes import plan_code, select_downlink_bits
+from mtfed.updates.segments import get_segment_formats
 
-_TARGET_SECONDS = 8.0
-"""At 1 Mbps, the transfers of the "40m" encoder take 5 s of it."""
-_LARGE_MEMBER_COUNT = 100
-"""Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
 _INPUT_DECAY_DELAY_ROUND_COUNT = 6
 """A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
 MINIMUM_HEAD_QUORUM = 2
@@ -359,62 +353,3 @@ def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:
     """Return `RoundPlan.untrained_tasks` for a round on `base` that has the learning state `state`."""
     tasks = [task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum]
     return tuple(dict.fromkeys([*tasks, *list_diverged_tasks(state)]))
-
-
-def get_member(plan: RoundPlan, site_id: str) -> Member:
-    if site_id not in plan.members:
-        raise RequestError(
-            ErrorCode.NOT_MEMBER, f"site {site_id} is not a member of round {plan.round_number}"
-        )
-    return plan.members[site_id]
-
-
-def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
-    """Return the part of `plan` that concerns `site_id`, in time independent of the member count."""
-    member = get_member(plan, site_id)
-    shares = compute_task_shares(member.label_counts, plan.task_weights, plan.total_label_counts)
-    # A head that stays zero fits the same error anew in each round. The encoder gradient of that fit never
-    # vanishes, and would make the encoder diverge (journal/new-user-check.md).
-    loss_weights = {
-        task: 0.0 if task in plan.untrained_tasks else share
-        for task, share in normalize_weights(shares).items()
-    }
-    noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
-    target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
-    training = plan.settings.training
-    if any(task in plan.settings.tasks for task in list_diverged_tasks(plan.learning_state)):
-        training = replace(training, anchor_strength=0.0)
-    if training.reduced_noise_factor < 1 and not member.allows_reduced_encoder_noise:
-        # The plan counts on all of this site's noise, even if it has consented since.
-        training = replace(training, encoder_noise=1.0)
-    return Assignment(
-        epoch=plan.epoch,
-        round_number=plan.round_number,
-        base_version=plan.base_version,
-        base_model_hash=plan.base_model_hash,
-        seconds_remaining=max(seconds_remaining, 0.0),
-        code=plan.code,
-        task_shares={task: member.weight_factor * share for task, share in shares.items()},
-        label_counts=member.label_counts | member.uncapped_counts,
-        trains_only_inputs=plan.trains_only_inputs,
-        clip_factor=plan.settings.aggregation.clip_factor,
-        target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
-        masking=plan.masking,
-        directive=TrainingDirective(
-            training=training,
-            tasks=plan.settings.tasks,
-            loss_weights=loss_weights,
-            noise_site_counts={task: noise_site_counts[task] for task in shares},
-            budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
-            encoder_noise_variances={
-                task: plan.encoder_noise_variances[task] for task in shares if plan.code
-            },
-            capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
-            squared_errors=plan.learning_state.squared_errors,
-            task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
-            embedding_norm=plan.learning_state.embedding_norm or 1.0,
-            validation_scopes={task: select_validation_scope(plan, task) for task in shares},
-            shares_validation_noise=plan.masking is not None,
-            is_last_round_unread=plan.is_last_round_unread,
-        ),
-    )

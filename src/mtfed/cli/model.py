@@ -50,8 +50,8 @@ def evaluate_export(
     as_json: JsonOption = False,
 ) -> None:
     """Score an exported version against the labels of a MEDS dataset."""
-    from mtfed.data.directory import TRAIN_SPLIT
-    from mtfed.data.meds import MedsReader
+    from mtfed.data.meds.directory import TRAIN_SPLIT
+    from mtfed.data.meds.reader import MedsReader
 
     with _open_predictor(model_directory, device, permit_encoder) as predictor:
         metrics = predictor.evaluate(data_directory, tasks=tasks or (), split=split)

@@ -23,7 +23,6 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mtfed import codec
-from mtfed.aggregation.whitening import compile_whitening_kernels
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.admin_routes import AdminRoutes
@@ -62,6 +61,7 @@ from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
+from mtfed.learning.whitening import compile_whitening_kernels
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError, UnavailableError

@@ -1,1 +1,1 @@
-"""MEDS and CSV readers, features, the synthetic cohort and partitioning."""
+"""From a hospital's exports to the features and labels that a model reads."""

@@ -10,22 +10,21 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.arrays import Dataset, SiteDataset
-from mtfed.data.codes import CodeMatcher
-from mtfed.data.dates import is_birth
-from mtfed.data.directory import (
+from mtfed.data.features.arrays import Dataset, SiteDataset
+from mtfed.data.features.event_table import EventFeatures, EventTable
+from mtfed.data.features.extraction import EventTableBuilder
+from mtfed.data.inspection.dataset import inspect_profile
+from mtfed.data.inspection.findings import MINIMUM_DEFECT_COUNT
+from mtfed.data.inspection.profiling import EventProfiler, Profile
+from mtfed.data.labels.codes import MINIMUM_SCORING_REPEAT_COUNT, MINIMUM_TRAINING_REPEAT_COUNT
+from mtfed.data.meds.directory import (
     TRAIN_SPLIT,
     TUNING_SPLIT,
     list_label_files,
     list_parquet_files,
 )
-from mtfed.data.event_table import EventFeatures, EventTable
-from mtfed.data.extraction import EventTableBuilder
-from mtfed.data.findings import MINIMUM_DEFECT_COUNT
-from mtfed.data.inspection import inspect_profile
-from mtfed.data.label_codes import MINIMUM_SCORING_REPEAT_COUNT, MINIMUM_TRAINING_REPEAT_COUNT
-from mtfed.data.mapping import read_directory_mapping
-from mtfed.data.meds import (
+from mtfed.data.meds.parquet import translate_errors
+from mtfed.data.meds.reader import (
     EVENT_SCHEMA,
     IS_REPEATED_ROW,
     ROW_IDENTITY,
@@ -34,10 +33,11 @@ from mtfed.data.meds import (
     TIME_TYPE,
     MedsReader,
 )
-from mtfed.data.parquet import translate_errors
-from mtfed.data.profiling import EventProfiler, Profile
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.utc_dates import DateAlignment, localize_day_end
+from mtfed.data.rules.codes import CodeMatcher
+from mtfed.data.rules.dates import is_birth
+from mtfed.data.rules.mapping import read_directory_mapping
+from mtfed.data.rules.utc_dates import DateAlignment, localize_day_end
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
 

@@ -9,11 +9,11 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from mtfed.data.arrays import Dataset, Features, SiteDataset
-from mtfed.data.cache import read_cache, write_cache
-from mtfed.data.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.features import FEATURE_FORMAT_VERSION
-from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.data.features.arrays import Dataset, Features, SiteDataset
+from mtfed.data.features.cache import read_cache, write_cache
+from mtfed.data.labels.scale import find_misscaled_tasks
+from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.protocol.base import T, encode, hash_bytes
 from mtfed.protocol.definition import FeatureSpec

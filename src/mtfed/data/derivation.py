@@ -9,9 +9,17 @@ import numpy as np
 import polars as pl
 from msgspec import UNSET
 
-from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.findings import format_codes
+from mtfed.data.inspection.findings import format_codes
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.rules.units import (
+    estimate_lower_quartile,
+    is_other_scale,
+    is_small_factor,
+    is_unambiguous_unit,
+    keeps_lower_quartile,
+)
 from mtfed.data.scaling import estimate_scaling, round_scaling
 from mtfed.data.schema import DEFAULT_CODE_COUNT, MAXIMUM_CODE_COUNT
 from mtfed.data.summary import (
@@ -20,14 +28,6 @@ from mtfed.data.summary import (
     SiteSummary,
     ValueSummary,
     find_common_unit,
-)
-from mtfed.data.unit_names import is_equal_by_valence, normalize_unit
-from mtfed.data.units import (
-    estimate_lower_quartile,
-    is_other_scale,
-    is_small_factor,
-    is_unambiguous_unit,
-    keeps_lower_quartile,
 )
 from mtfed.data.vocabulary import get_family_prefix, select_spellings
 from mtfed.protocol.definition import FeatureSpec

@@ -12,11 +12,11 @@ import polars as pl
 import pyarrow as pa
 from pyarrow import parquet
 
-from mtfed.data import directory as layout
-from mtfed.data.import_records import ETL_NAME
-from mtfed.data.label_dates import DATE_FLAG_COLUMN, encode_date_flags
-from mtfed.data.meds import ROW_KEY
-from mtfed.data.parquet import insert_footer_checksum
+from mtfed.data.labels.dates import DATE_FLAG_COLUMN, encode_date_flags
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.import_records import ETL_NAME
+from mtfed.data.meds.parquet import insert_footer_checksum
+from mtfed.data.meds.reader import ROW_KEY
 from mtfed.storage.files import translate_write_errors
 
 MEDS_VERSION = "0.4.1"

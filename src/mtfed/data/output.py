@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from mtfed.data.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY, MAPPING_FILE, SPLITS_FILE
+from mtfed.data.meds.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY, MAPPING_FILE, SPLITS_FILE
 from mtfed.data.schema import write_features
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, StorageError

@@ -8,11 +8,11 @@ from pathlib import Path
 
 from msgspec import UNSET
 
-from mtfed.data.csv_input.decimal_marks import DecimalMarkResolver
-from mtfed.data.csv_input.numbers import parse_number
-from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.unit_names import normalize_unit
+from mtfed.data.rules.unit_names import normalize_unit
+from mtfed.data.sources.csv.decimal_marks import DecimalMarkResolver
+from mtfed.data.sources.csv.numbers import parse_number
+from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError

@@ -10,14 +10,14 @@ import numpy as np
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.codes import get_stated_unit
-from mtfed.data.dates import is_birth
-from mtfed.data.directory import HELD_OUT_SPLIT
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.mapping import read_directory_mapping
-from mtfed.data.meds import EVENT_SCHEMA, MedsReader
+from mtfed.data.meds.directory import HELD_OUT_SPLIT
+from mtfed.data.meds.reader import EVENT_SCHEMA, MedsReader
+from mtfed.data.rules.codes import get_stated_unit
+from mtfed.data.rules.dates import is_birth
+from mtfed.data.rules.mapping import read_directory_mapping
+from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.scaling import clip_outliers, mark_sentinels
-from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling, select_spellings
 from mtfed.protocol.base import Count, Finite, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import DataError

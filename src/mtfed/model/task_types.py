@@ -18,7 +18,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from mtfed.data.label_scale import STANDARDIZED_LABEL_LIMIT, compute_label_limit
+from mtfed.data.labels.scale import STANDARDIZED_LABEL_LIMIT, compute_label_limit
 from mtfed.model.metrics import Values, compute_calibration_error, compute_curve_areas
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics

@@ -8,10 +8,10 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data import directory as layout
 from mtfed.data.derivation import derive_features
-from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.meds import EVENT_SCHEMA, MedsReader
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.identifiers import read_original_identifiers
+from mtfed.data.meds.reader import EVENT_SCHEMA, MedsReader
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata, write_table
 from mtfed.data.output import (
     SITES_DIRECTORY,
@@ -20,8 +20,8 @@ from mtfed.data.output import (
     stage_output,
     write_federation_files,
 )
+from mtfed.data.rules.utc_dates import localize_tables
 from mtfed.data.schema import DEFAULT_CODE_COUNT
-from mtfed.data.utc_dates import localize_tables
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress

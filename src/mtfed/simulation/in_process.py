@@ -12,13 +12,11 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.answers import extract_envelopes, validate_answer
-from mtfed.aggregation.optimizer import Transform, create_optimizer
-from mtfed.aggregation.planning import create_assignment, plan_round, select_members
+from mtfed.aggregation.planning import plan_round, select_members
 from mtfed.aggregation.protection import SitePolicy
-from mtfed.aggregation.ranges import RangeOverflowError, select_retry_rms
-from mtfed.aggregation.updates import TrainingResult, validate_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, load_site_dataset
+from mtfed.learning.optimizer import Transform, create_optimizer
 from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
@@ -39,6 +37,9 @@ from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.rounds.training import SiteTrainer, apply_policy
 from mtfed.site.versions.anchors import select_anchor_versions
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult, validate_update
+from mtfed.updates.ranges import RangeOverflowError, select_retry_rms
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from mtfed.data.directory import list_tasks, select_labelled_tasks
+from mtfed.data.meds.directory import list_tasks, select_labelled_tasks
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError

@@ -1,8 +1,8 @@
 """A replica that adds one update to the encoder twice, and lists it once."""
 
-from mtfed.aggregation import sums
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.updates import sums
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 SITE_ID = "site-000"

@@ -4,10 +4,10 @@ import socket
 
 import numpy as np
 
-from mtfed.aggregation import updates
 from mtfed.model.training.trainer import LocalTrainer
 from mtfed.site.egress import Egress
 from mtfed.site.rounds.training import SiteTrainer
+from mtfed.updates import encoding as updates
 from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
 LEAKING_ROUND = 4

@@ -2,8 +2,8 @@
 
 import time
 
-from mtfed.aggregation import updates
 from mtfed.masking.holder import HeldRound
+from mtfed.updates import encoding as updates
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 SITE_ID = "site-004"

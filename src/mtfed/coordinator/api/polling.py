@@ -4,7 +4,6 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from mtfed.aggregation.planning import create_assignment
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
@@ -21,6 +20,7 @@ from mtfed.protocol.site_api import (
     PollResponse,
 )
 from mtfed.storage.records import RoundState
+from mtfed.updates.assignments import create_assignment
 
 
 @dataclass

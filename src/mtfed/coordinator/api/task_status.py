@@ -3,8 +3,8 @@
 from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
-from mtfed.aggregation.returns import TaskReturn
 from mtfed.coordinator.api.site_status import describe_declines
+from mtfed.learning.returns import TaskReturn
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.settings import Settings

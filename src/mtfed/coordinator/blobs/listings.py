@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Callable
 
-from mtfed.aggregation.ranking import VersionRanking
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.learning.ranking import VersionRanking
 from mtfed.protocol.base import T
 from mtfed.protocol.listings import (
     SiteContribution,

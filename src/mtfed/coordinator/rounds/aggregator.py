@@ -18,7 +18,6 @@ from mtfed.aggregation.answers import (
     check_stored_answer,
     check_third_answer,
 )
-from mtfed.aggregation.sums import UpdateSum
 from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
@@ -34,6 +33,7 @@ from mtfed.runtime.concurrency import process_cached_files
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 from mtfed.storage.records import RoundRecord
+from mtfed.updates.sums import UpdateSum
 
 
 class OptimizerStateLostError(UnavailableError):

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from mtfed.aggregation.aggregate import Aggregate
-from mtfed.aggregation.ranges import RangeOverflowError, select_retry_rms
 from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -31,6 +30,7 @@ from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
+from mtfed.updates.ranges import RangeOverflowError, select_retry_rms
 
 _MAXIMUM_SUSPENSION_COUNT = 32
 """For each round, because a transaction has a limited size."""

@@ -12,8 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from mtfed.aggregation.answers import get_answer_size, get_held_terms, summarize_answer
-from mtfed.aggregation.planning import get_member
-from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
@@ -32,6 +30,8 @@ from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.files import discard_temporary_file, read_range, write_range
 from mtfed.storage.records import ROUND_KEY, RoundState
+from mtfed.updates.assignments import get_member
+from mtfed.updates.encoding import get_update_size, validate_update
 
 _RECEIPT_WAIT_SECONDS = 2.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""

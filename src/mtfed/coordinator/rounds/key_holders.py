@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.aggregation.answers import DisputedEnvelopeError
-from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.masking.shares import get_share_size
@@ -22,6 +21,7 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 from mtfed.storage.records import WrongAnswer
+from mtfed.updates.ranges import RangeOverflowError
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""

@@ -4,11 +4,11 @@ from collections import defaultdict
 
 import polars as pl
 
-from mtfed.data.dates import is_date, is_day_end, is_midnight, survey_times
-from mtfed.data.mapping import CodeMapping, MappingRule
+from mtfed.data.rules.dates import is_date, is_day_end, is_midnight, survey_times
+from mtfed.data.rules.mapping import CodeMapping, MappingRule
+from mtfed.data.rules.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
+from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.scaling import SENTINELS
-from mtfed.data.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
-from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 

@@ -7,25 +7,25 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.codes import list_birth_codes
-from mtfed.data.dates import is_birth
 from mtfed.data.importing.corrections import RESULT_KEY, create_event_key
 from mtfed.data.importing.exports import ExportHistory
-from mtfed.data.importing.layouts import open_export, read_event_rows
-from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.repeats import complete_repeated_rows
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
-from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
-from mtfed.data.mapping import CodeMapping
-from mtfed.data.meds import TIME_TYPE
-from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
-from mtfed.data.result_words import ResultWords, is_result_word, select_word_number
-from mtfed.data.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
-from mtfed.data.unit_names import is_volume_unit
+from mtfed.data.meds.reader import TIME_TYPE
+from mtfed.data.rules.codes import list_birth_codes
+from mtfed.data.rules.dates import is_birth
+from mtfed.data.rules.local_times import OFFSET_COLUMN, localize_times, select_local_time
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.placeholders import SubjectSpans, is_placeholder_birth
+from mtfed.data.rules.result_words import ResultWords, is_result_word, select_word_number
+from mtfed.data.rules.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
+from mtfed.data.rules.unit_names import is_volume_unit
+from mtfed.data.sources.layouts import open_export, read_event_rows
+from mtfed.data.sources.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
+from mtfed.data.sources.truncation import check_cut_corrections
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback

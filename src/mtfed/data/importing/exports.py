@@ -10,9 +10,9 @@ import polars as pl
 from blake3 import blake3
 from msgspec.structs import replace
 
-from mtfed.data.directory import EXPORTS_FILE
-from mtfed.data.import_records import ExportAge, ExportRecord, read_record
-from mtfed.data.mapping import MappingLine
+from mtfed.data.meds.directory import EXPORTS_FILE
+from mtfed.data.meds.import_records import ExportAge, ExportRecord, read_record
+from mtfed.data.rules.mapping import MappingLine
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 

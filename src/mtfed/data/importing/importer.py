@@ -7,10 +7,7 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data import directory as layout
 from mtfed.data.assembly import VALIDATION_FRACTION, hash_subjects
-from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.import_records import WordCodeRecord, has_own_origin, read_word_codes
 from mtfed.data.importing.events import EventImporter
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.labels import LabelImporter
@@ -20,12 +17,15 @@ from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.subjects import assign_subject_ids
 from mtfed.data.importing.units import check_stored_liters, check_units, list_stored_units
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.label_codes import list_label_candidates
-from mtfed.data.meds import MedsReader
+from mtfed.data.labels.codes import list_label_candidates
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.identifiers import read_original_identifiers
+from mtfed.data.meds.import_records import WordCodeRecord, has_own_origin, read_word_codes
+from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.meds.spark_appends import has_naive_appends
 from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty, stage_update
-from mtfed.data.parquet import ParquetReader, translate_errors
-from mtfed.data.spark_appends import has_naive_appends
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress

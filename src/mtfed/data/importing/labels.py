@@ -9,21 +9,21 @@ from pathlib import Path
 import msgspec
 import polars as pl
 
-from mtfed.data.dates import is_midnight
-from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
-from mtfed.data.import_records import LabelColumnRecord, has_own_origin, read_record
 from mtfed.data.importing.exports import ExportHistory
-from mtfed.data.importing.layouts import open_export, read_label_rows
-from mtfed.data.importing.parsing import FileParser, format_path, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
-from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.label_dates import DATE_FLAG_COLUMN, RECORDED_DATE_FLAG
-from mtfed.data.meds import ROW_KEY, ROW_SCHEMA, TIME_TYPE
-from mtfed.data.placeholders import Placeholders, SubjectSpans
-from mtfed.data.utc_dates import localize_day_end
+from mtfed.data.labels.dates import DATE_FLAG_COLUMN, RECORDED_DATE_FLAG
+from mtfed.data.meds.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
+from mtfed.data.meds.import_records import LabelColumnRecord, has_own_origin, read_record
+from mtfed.data.meds.reader import ROW_KEY, ROW_SCHEMA, TIME_TYPE
+from mtfed.data.rules.dates import is_midnight
+from mtfed.data.rules.placeholders import Placeholders, SubjectSpans
+from mtfed.data.rules.utc_dates import localize_day_end
+from mtfed.data.sources.layouts import open_export, read_label_rows
+from mtfed.data.sources.parsing import FileParser, format_path, record_remark
+from mtfed.data.sources.truncation import check_cut_corrections
 from mtfed.protocol.base import Name, format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character

@@ -9,11 +9,10 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
-from mtfed.data.csv_input.table import open_table
-from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.mapping import (
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.mapping import (
     OPTIONAL_COLUMNS,
     REQUIRED_COLUMNS,
     CodeMapping,
@@ -23,6 +22,7 @@ from mtfed.data.mapping import (
     read_mapping,
     read_mapping_lines,
 )
+from mtfed.data.sources.csv.table import open_table
 from mtfed.protocol.errors import DataError
 
 

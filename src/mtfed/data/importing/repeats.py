@@ -2,10 +2,10 @@
 
 import polars as pl
 
-from mtfed.data.csv_input.numbers import parse_number, split_result
-from mtfed.data.dates import is_date
-from mtfed.data.local_times import OFFSET_COLUMN
-from mtfed.data.result_words import is_result_word
+from mtfed.data.rules.dates import is_date
+from mtfed.data.rules.local_times import OFFSET_COLUMN
+from mtfed.data.rules.result_words import is_result_word
+from mtfed.data.sources.csv.numbers import parse_number, split_result
 
 
 def complete_repeated_rows(rows: pl.DataFrame, stored: pl.DataFrame, *, is_imported: bool) -> pl.DataFrame:

@@ -7,16 +7,16 @@ from pathlib import Path
 import polars as pl
 import pyarrow as pa
 
-from mtfed.data.dates import select_event_date_time
-from mtfed.data.delta_log import LOG_DIRECTORY
-from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
-from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
-from mtfed.data.local_times import OFFSET_COLUMN
-from mtfed.data.meds import TIME_TYPE, VALUE_COLUMNS
+from mtfed.data.labels.dates import DATE_FLAG_COLUMN, read_date_flags
+from mtfed.data.meds.delta_log import LOG_DIRECTORY
+from mtfed.data.meds.directory import list_parquet_files
+from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.meds.reader import TIME_TYPE, VALUE_COLUMNS
 from mtfed.data.meds_writer import write_table
-from mtfed.data.parquet import ParquetReader, translate_errors
-from mtfed.data.placeholders import is_maximum_date, is_placeholder_birth
+from mtfed.data.rules.dates import select_event_date_time
+from mtfed.data.rules.local_times import OFFSET_COLUMN
+from mtfed.data.rules.placeholders import is_maximum_date, is_placeholder_birth
 from mtfed.protocol.errors import DataError
 
 SHARD_ROW_COUNT = 2_000_000

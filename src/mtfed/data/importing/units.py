@@ -6,10 +6,10 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_label_unit
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.mapping import CodeMapping
-from mtfed.data.unit_names import is_known_unit, is_volume_unit, normalize_unit
+from mtfed.data.meds.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_label_unit
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.unit_names import is_known_unit, is_volume_unit, normalize_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 

@@ -8,11 +8,16 @@ from pathlib import Path
 import polars as pl
 from msgspec import UNSET
 
-from mtfed.data.directory import IMPORT_FILE
-from mtfed.data.import_records import ZoneRecord, read_record
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.local_times import DAYLIGHT_SAVING_SECONDS, OFFSET_COLUMN, localize_times, read_date_offset
-from mtfed.data.meds import TimeZoneCheck
+from mtfed.data.meds.directory import IMPORT_FILE
+from mtfed.data.meds.import_records import ZoneRecord, read_record
+from mtfed.data.meds.reader import TimeZoneCheck
+from mtfed.data.rules.local_times import (
+    DAYLIGHT_SAVING_SECONDS,
+    OFFSET_COLUMN,
+    localize_times,
+    read_date_offset,
+)
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import iterate_embeddings

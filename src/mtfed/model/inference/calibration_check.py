@@ -7,9 +7,9 @@ from dataclasses import dataclass
 import numpy as np
 import torch
 
-from mtfed.aggregation.ranking import CALIBRATION_Z_LIMIT, RELATIVE_BIAS_LIMIT, RISK_RATIO_LIMIT
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.ranking import CALIBRATION_Z_LIMIT, RELATIVE_BIAS_LIMIT, RISK_RATIO_LIMIT
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.recalibration import count_minority_subjects, select_labelled_rows

@@ -13,11 +13,11 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
-from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
-from mtfed.data.event_table import EventFeatures
-from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.label_scale import find_conflicting_units, has_clipped_mean
-from mtfed.data.meds import ROW_KEY, MedsReader
+from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.labels.scale import find_conflicting_units, has_clipped_mean
+from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
+from mtfed.data.meds.identifiers import read_original_identifiers
+from mtfed.data.meds.reader import ROW_KEY, MedsReader
 from mtfed.data.output import stage_output
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from mtfed.codec.migration import AxisRuns, IndexRun
-from mtfed.data.codes import CodeMatcher
+from mtfed.data.rules.codes import CodeMatcher
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.base import Count, Struct
 from mtfed.protocol.definition import Definition, FeatureSpec

@@ -2,7 +2,7 @@
 
 The federation's model has seen every training label, so its fit cannot tell signal from memorization. This
 predictor is the features' covariance with the labels in the other folds. It stays at the site.
-`mtfed.aggregation.evidence` reads the sums.
+`mtfed.learning.evidence` reads the sums.
 """
 
 import math
@@ -12,13 +12,13 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, OFFSET_FACTORS, SUBJECT_COUNT_RANGE
-from mtfed.aggregation.terms import NOISE_SCALE, Doubles
 from mtfed.data.dataset import Dataset
+from mtfed.learning.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, OFFSET_FACTORS, SUBJECT_COUNT_RANGE
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, RowFeatures
 from mtfed.model.metrics import compute_signed_ranks
 from mtfed.model.noise import draw_normal_vector
 from mtfed.model.training.sampling import Rows, RowSampler
+from mtfed.tasks.statistics import NOISE_SCALE, Doubles
 
 
 def compute_cross_validation_sums(

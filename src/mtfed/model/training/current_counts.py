@@ -9,8 +9,8 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from mtfed.aggregation.terms import Doubles
 from mtfed.data.dataset import Dataset
+from mtfed.tasks.statistics import Doubles
 
 COUNT_FRACTION = 0.03
 """The counts' share of a round's cost."""

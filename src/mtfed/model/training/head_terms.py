@@ -1,6 +1,6 @@
 """A site's terms of a head's sum: the gradient and its change along the bias and the probes.
 
-`mtfed.aggregation.heads` turns the sum into a step. Each subject's part is bounded, so that the noise of the
+`mtfed.learning.heads` turns the sum into a step. Each subject's part is bounded, so that the noise of the
 sum covers any one of them.
 """
 
@@ -11,8 +11,13 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.heads import create_probes, get_excess_limit, get_units
-from mtfed.aggregation.terms import (
+from mtfed.codec import Model
+from mtfed.learning.heads import create_probes, get_excess_limit, get_units
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.sampling import Rows
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.tasks.statistics import (
     BIAS_INPUT,
     CLIPPED_FACTOR,
     NORM_FACTOR,
@@ -21,11 +26,6 @@ from mtfed.aggregation.terms import (
     Terms,
     flatten_terms,
 )
-from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
-from mtfed.codec import Model
-from mtfed.model.task_types import create_task_type
-from mtfed.model.training.sampling import Rows
-from mtfed.protocol.learning import TrainingDirective
 
 _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is

@@ -1,6 +1,6 @@
 """The training heads, which pass gradients to the encoder and take small steps together with it.
 
-A version's predictions come from other heads (`mtfed.aggregation.heads`). An encoder that trained against
+A version's predictions come from other heads (`mtfed.learning.heads`). An encoder that trained against
 those would correct the same error a second time, and oscillate. The last value of a head is its bias.
 """
 

@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.terms import BIAS_INPUT, OMITTED_INPUT, SUBJECT_BOUND, Doubles
+from mtfed.tasks.statistics import BIAS_INPUT, OMITTED_INPUT, SUBJECT_BOUND, Doubles
 
 _TASK_NORM_FRACTION = 0.3
 """A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""

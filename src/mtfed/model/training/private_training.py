@@ -14,20 +14,9 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.terms import (
-    NOISE_SCALE,
-    NORM_FACTOR,
-    SUBJECT_BOUND,
-    Doubles,
-    Terms,
-    compute_squared_error_bound,
-    create_terms,
-    flatten_terms,
-)
-from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Vector, compute_training_encoder
 from mtfed.data.dataset import Dataset
+from mtfed.learning.heads import get_units
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.trained_tensors import HashedMatrix
@@ -44,6 +33,17 @@ from mtfed.model.training.trainer import LocalRound
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import TaskState, TrainingDirective
+from mtfed.tasks.statistics import (
+    NOISE_SCALE,
+    NORM_FACTOR,
+    SUBJECT_BOUND,
+    Doubles,
+    Terms,
+    compute_squared_error_bound,
+    create_terms,
+    flatten_terms,
+)
+from mtfed.updates.encoding import TrainingResult
 
 _HEAD_COST_FRACTION = 0.6
 _HEAD_ROW_COUNT = 8

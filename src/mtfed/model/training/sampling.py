@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
-from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
+from mtfed.data.labels.classes import split_classes
 from mtfed.protocol.learning import TrainingSettings
 
 SUBJECT_WEIGHT_FACTOR = 3

@@ -6,10 +6,10 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.weights import compute_row_gain
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
+from mtfed.learning.heads import get_units
+from mtfed.learning.weights import compute_row_gain
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.sampling import Rows, RowSampler, Sample

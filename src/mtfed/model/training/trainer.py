@@ -11,22 +11,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.terms import (
-    NOISE_SCALE,
-    SUBJECT_BOUND,
-    Doubles,
-    Terms,
-    compute_squared_error_bound,
-    create_terms,
-    flatten_terms,
-)
-from mtfed.aggregation.updates import TrainingResult
-from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.report_range import count_clipped_subjects, find_unreportable_tasks
+from mtfed.data.labels.report_range import count_clipped_subjects, find_unreportable_tasks
+from mtfed.learning.heads import get_units
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.noise import derive_key, draw_normal_vector
@@ -53,6 +43,16 @@ from mtfed.protocol.learning import TaskState, TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
+from mtfed.tasks.statistics import (
+    NOISE_SCALE,
+    SUBJECT_BOUND,
+    Doubles,
+    Terms,
+    compute_squared_error_bound,
+    create_terms,
+    flatten_terms,
+)
+from mtfed.updates.encoding import TrainingResult
 
 _NOISE_ROW_COUNT = 32
 """The rows whose gradient gives the encoder's noise its scale and its directions."""

@@ -6,7 +6,6 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.aggregation.terms import Terms
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder
@@ -18,6 +17,7 @@ from mtfed.model.training.sampling import Rows, compute_row_weights
 from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
+from mtfed.tasks.statistics import Terms
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """A task with more rows has an equal number of each subject's, and at least one."""

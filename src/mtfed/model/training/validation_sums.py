@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from mtfed.data.report_range import REPORTED_VALUE_LIMIT
+from mtfed.data.labels.report_range import REPORTED_VALUE_LIMIT
 from mtfed.model.metrics import Values, count_pairs
 from mtfed.model.noise import KeyedNoise
 from mtfed.model.task_types import TaskType

@@ -9,7 +9,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.dataset import Dataset
-from mtfed.data.directory import list_event_files
+from mtfed.data.meds.directory import list_event_files
 
 _WINDOW_SIZE = 16
 _MINIMUM_DISTINCT_BYTE_COUNT = 12

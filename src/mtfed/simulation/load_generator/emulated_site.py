@@ -13,8 +13,6 @@ import numpy as np
 import uvloop
 
 from mtfed import codec
-from mtfed.aggregation.segments import get_segment_formats
-from mtfed.aggregation.updates import pack_update
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, hash_bytes
@@ -37,6 +35,8 @@ from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import Credential, Identity
+from mtfed.updates.encoding import pack_update
+from mtfed.updates.segments import get_segment_formats
 
 _STEP_SCALE = 1e-3
 

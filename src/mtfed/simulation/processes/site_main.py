@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 
 from mtfed import codec
-from mtfed.data.channels import compile_channel_kernel
+from mtfed.data.features.channels import compile_channel_kernel
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.failover import Failover

@@ -9,7 +9,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.directory import HELD_OUT_SPLIT, MAPPING_FILE, TRAIN_SPLIT, TUNING_SPLIT
+from mtfed.data.meds.directory import HELD_OUT_SPLIT, MAPPING_FILE, TRAIN_SPLIT, TUNING_SPLIT
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata
 from mtfed.data.output import (
     SITES_DIRECTORY,

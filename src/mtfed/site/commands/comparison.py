@@ -7,8 +7,8 @@ import numpy as np
 
 from mtfed.data.assembly import hash_subjects
 from mtfed.data.dataset import Dataset, SiteDataset, load_dataset, load_site_dataset
-from mtfed.data.directory import HELD_OUT_SPLIT, TUNING_SPLIT
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds.directory import HELD_OUT_SPLIT, TUNING_SPLIT
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs

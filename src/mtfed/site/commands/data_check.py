@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from mtfed.data.directory import list_task_directories
+from mtfed.data.meds.directory import list_task_directories
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import ExclusionReason, FederationResponse
 from mtfed.site.commands.check_result import CheckResult

@@ -3,7 +3,6 @@
 import asyncio
 from pathlib import Path
 
-from mtfed.aggregation.terms import describe_scalars
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskSettings
@@ -15,6 +14,7 @@ from mtfed.site.client import connect_site
 from mtfed.site.rounds.training import load_permitted_data
 from mtfed.site.rounds.trial import train_local_round
 from mtfed.site.state import SiteState
+from mtfed.tasks.statistics import describe_scalars
 
 
 class HeadPreview(Struct, frozen=True, kw_only=True):

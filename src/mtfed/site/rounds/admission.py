@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
+from mtfed.data.labels.classes import split_classes
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts, NoiseScope
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy

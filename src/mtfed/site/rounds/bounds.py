@@ -12,15 +12,15 @@ from statistics import geometric_mean
 
 import numpy as np
 
-from mtfed.aggregation.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
-from mtfed.aggregation.terms import NORM_FACTOR, SUBJECT_BOUND, Doubles, Terms, flatten_terms
-from mtfed.aggregation.updates import TrainingResult, measure_residues
-from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Assignment
+from mtfed.tasks.statistics import NORM_FACTOR, SUBJECT_BOUND, Doubles, Terms, flatten_terms
+from mtfed.updates.encoding import TrainingResult, measure_residues
+from mtfed.updates.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
 
 _FIRST_ROUND_FACTOR = 8
 """The gradients of a task without a head are this many times the later ones."""

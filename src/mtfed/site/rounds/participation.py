@@ -6,8 +6,6 @@ import time
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import describe_scalars
-from mtfed.aggregation.updates import TrainingResult, get_update_size
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
@@ -27,6 +25,8 @@ from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_erro
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import SiteState, StateFile, read_recomputable_file
 from mtfed.site.versions.store import VersionStore
+from mtfed.tasks.statistics import describe_scalars
+from mtfed.updates.encoding import TrainingResult, get_update_size
 
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)

@@ -11,14 +11,12 @@ import msgspec
 import numpy as np
 from polars.exceptions import PanicException
 
-from mtfed.aggregation.limits import compute_delta_limit
-from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
-from mtfed.data.directory import compute_label_fingerprint
-from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks, find_narrow_tasks
+from mtfed.data.labels.report_range import find_unreportable_tasks
+from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks, find_narrow_tasks
+from mtfed.data.meds.directory import compute_label_fingerprint
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.report_range import find_unreportable_tasks
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -37,6 +35,8 @@ from mtfed.site.privacy_ledger import (
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
+from mtfed.updates.encoding import TrainingResult, encode_update
+from mtfed.updates.limits import compute_delta_limit
 
 _TRANSFER_FACTOR = 1.5
 """A step has about half the size of an update."""

@@ -7,13 +7,14 @@ from dataclasses import replace
 import msgspec
 
 from mtfed.aggregation.aggregate import create_genesis_manifest
-from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.updates import TrainingResult
+from mtfed.aggregation.planning import plan_round
 from mtfed.codec import Model, create_initial_model
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import SiteConfiguration
 from mtfed.site.rounds.training import PermittedData, SiteTrainer
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import TrainingResult
 
 
 def train_local_round(

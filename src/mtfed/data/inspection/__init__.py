@@ -1,0 +1,1 @@
+"""Checking a dataset against the schema. The findings stay at the site."""

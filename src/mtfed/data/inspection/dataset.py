@@ -1,0 +1,159 @@
+"""Deciding whether a dataset fits the schema. The messages describe patients and must stay at the site."""
+
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.inspection.codes import inspect_codes
+from mtfed.data.inspection.findings import MINIMUM_DEFECT_COUNT, Finding
+from mtfed.data.inspection.profiling import DEFECT_FRACTION_LIMIT, Profile
+from mtfed.data.inspection.values import inspect_values
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.meds.parquet import BATCH_ROW_COUNT
+from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.rules.dates import is_midnight
+from mtfed.data.rules.static_outcomes import inspect_static_events
+from mtfed.protocol.errors import DataMismatchError
+
+_ABSENT_FRACTION_LIMIT = 0.1
+_EMPTY_FRACTION_LIMIT = 0.5
+_DENSE_EVENT_COUNT = 10
+_VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
+_TIME_ADVICE = (
+    f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}, on each line "
+    "that maps to it."
+)
+
+
+def inspect_profile(
+    profile: Profile, directory: Path, labels: Mapping[str, pl.DataFrame], policy: ReadPolicy
+) -> tuple[str, ...]:
+    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data.
+
+    `labels` has, for each task, each `subject_id` and its highest `label`.
+    """
+    if not profile.rows.height:
+        return ()
+    static_events = profile.static_events.remove(profile.select_ignored_events())
+    outcomes = inspect_static_events(static_events, labels, profile.features)
+    findings = [
+        *_inspect_subjects(profile),
+        *inspect_codes(profile),
+        *_inspect_times(profile),
+        # Under a budget, a refusal would be an exact test of the labels.
+        *(Finding(finding.message) if policy.isolates_subjects else finding for finding in outcomes),
+        *inspect_values(profile),
+        *_inspect_rows(profile),
+    ]
+    if reasons := [finding.reason for finding in findings if finding.reason]:
+        sentences = [f"{finding.message}." for finding in findings if finding.reason]
+        if "implausible_time" in reasons:
+            sentences.append(_TIME_ADVICE)
+        if set(reasons) - {"missing_events", "implausible_time"}:
+            sentences.append(_VERIFICATION_ADVICE)
+        raise DataMismatchError(reasons[0], f"{directory} does not fit the schema: {' '.join(sentences)}")
+    return tuple(finding.message for finding in findings)
+
+
+def _inspect_subjects(profile: Profile) -> Iterator[Finding]:
+    """Find the subjects whose events are missing, as after an incomplete copy."""
+    subjects = profile.rows.group_by("subject_id").len().join(profile.subjects, on="subject_id", how="left")
+    timed_count = pl.col("timed_count")
+    absent = subjects.filter(timed_count.is_null())
+    limit = max(_ABSENT_FRACTION_LIMIT * subjects.height, MINIMUM_DEFECT_COUNT)
+    advice = "complete the event files, or correct the subject IDs"
+    if absent.height:
+        message = f"{absent['len'].sum()} of {profile.rows.height} rows have no event in data/"
+        if absent.height >= limit:
+            yield Finding(f"{message}; {advice}", "missing_events")
+        else:
+            yield Finding(
+                f"{message}; they are not trained on, and their predictions are uninformed; {advice}"
+            )
+    # The static events may have a shard of their own. Subjects with only those are then not the lower
+    # end of a distribution of event counts, but a group apart from it.
+    without_results = subjects.filter(timed_count == 0)
+    static = without_results.filter(pl.col("minimum_unmatched_time").is_null())
+    low_count = subjects.filter(timed_count > 0)["timed_count"].quantile(0.1) or 0
+    if without_results.height >= limit and low_count >= _DENSE_EVENT_COUNT:
+        suffix = f"although most other subjects have at least {low_count:g}"
+        if static.height >= limit:
+            message = f"{static['len'].sum()} of {profile.rows.height} rows have no event with a time"
+            yield Finding(f"{message}, {suffix}; {advice}", "missing_events")
+        else:
+            yield Finding(
+                f"the timed events of {without_results['len'].sum()} of {profile.rows.height} rows have no "
+                f"code of the schema, {suffix}; make sure that the export has all of their results"
+            )
+
+
+def _inspect_rows(profile: Profile) -> Iterator[Finding]:
+    """Find the rows whose subjects' events all follow the prediction time, or have other codes."""
+    prediction_time = pl.col("prediction_time")
+    is_early = prediction_time < pl.col("minimum_time")
+    # A subject who was admitted and never tested has no event of the schema at any time.
+    is_untested = (pl.col("minimum_unmatched_time") <= prediction_time).fill_null(False)
+    is_empty = is_early.fill_null(~is_untested) & (pl.col("static_count").fill_null(0) == 0)
+    counts = pl.concat(
+        rows.join(profile.subjects, on="subject_id", how="left").select(
+            early=is_early.sum(),
+            empty=is_empty.sum(),
+            untested=(is_untested & (pl.col("static_count") + pl.col("timed_count") == 0)).sum(),
+        )
+        for rows in profile.rows.iter_slices(BATCH_ROW_COUNT)
+    )
+    early_count, empty_count, untested_count = counts.sum().row(0)
+    row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
+    if profile.rows.select(is_midnight(prediction_time).all()).item():
+        advice += (
+            ". An event that has only a date is unknown until that day ends; to use the events of a label's "
+            "own date, import the labels with --prediction-date end"
+        )
+    suffix = f"with a code of the schema at or before their prediction_time; {advice}"
+    if (count := empty_count + untested_count) > _EMPTY_FRACTION_LIMIT * row_count:
+        is_refused = empty_count > _EMPTY_FRACTION_LIMIT * row_count or count == row_count
+        message = f"{count} of {row_count} rows have no event {suffix}"
+        yield Finding(message, "missing_events" if is_refused else None)
+    elif early_count > _EMPTY_FRACTION_LIMIT * row_count:
+        # A prediction at admission has only static events, so this is not an error.
+        yield Finding(f"{early_count} of {row_count} rows have only static events {suffix}")
+
+
+def _inspect_times(profile: Profile) -> Iterator[Finding]:
+    """Find results that would count as known before they were measured."""
+    consequence = "so later results would count as known at every prediction time; add their times"
+    for counts in profile.time_counts.iter_rows(named=True):
+        spec = profile.features[counts["code_index"]]
+        code, total = spec.code, counts["total"]
+        limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
+        subjects = f"of {total} subjects"
+        if count := counts["placeholder"]:
+            date = counts["placeholder_time"].date()
+            message = f"code {code!r} has the placeholder date {date} in {count} {subjects}"
+            if (
+                count >= limit
+                and spec.mean is not None
+                and counts["code_index"] not in profile.verified_indexes
+            ):
+                advice = "or set verified to `yes` to ignore those events"
+                yield Finding(f"{message}, {consequence}, {advice}", "implausible_time")
+            else:
+                yield Finding(f"{message}; those events are ignored")
+        if counts["outlier"]:
+            message = (
+                f"code {code!r} has one time on {counts['outlier_time'].date()} in {counts['outlier']} "
+                f"{subjects}, years before its other events; that looks like a placeholder"
+            )
+            if counts["ignores_outlier"]:
+                yield Finding(f"{message}, so those events are ignored")
+            else:
+                yield Finding(f"{message}, {consequence}", "implausible_time")
+        if counts["repeated"] >= limit:
+            message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
+            yield Finding(f"{message}, {consequence}", "implausible_time")
+        elif counts["has_lost_times"]:
+            yield Finding(
+                f"code {code!r} has an event without a time in {untimed_count} {subjects}, but is not "
+                "static; those events are ignored"
+            )

@@ -1,0 +1,47 @@
+"""The range of the labels that a validation report can describe."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.data.features.arrays import Dataset
+from mtfed.protocol.learning import TaskSettings
+
+REPORTED_VALUE_LIMIT = 5.0
+"""A report clips standardized labels and predictions to this magnitude, which bounds a subject's term."""
+
+_MAXIMUM_CLIPPED_FRACTION = 1 / REPORTED_VALUE_LIMIT**2
+"""By Chebyshev's inequality, labels with the task's `mean` and `std` have no higher one."""
+_MINIMUM_CLIPPED_SUBJECT_COUNT = 3
+
+
+def count_clipped_subjects(dataset: Dataset, name: str, task: TaskSettings) -> int:
+    """Return the number of subjects that have a label of task `name` beyond the range."""
+    if task.type != "regression":
+        return 0
+    return len(np.unique(dataset.subject_ids[_find_clipped_rows(dataset, name, task)]))
+
+
+def find_unreportable_tasks(training: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
+    """Return a message for each regression task whose metrics would mostly measure the clipping."""
+    messages = {}
+    for name, task in tasks.items():
+        if task.type != "regression" or name not in training.labels:
+            continue
+        clipped_count = np.count_nonzero(_find_clipped_rows(training, name, task))
+        count = np.count_nonzero(~np.isnan(training.labels[name]))
+        if (
+            clipped_count > _MAXIMUM_CLIPPED_FRACTION * count
+            and count_clipped_subjects(training, name, task) >= _MINIMUM_CLIPPED_SUBJECT_COUNT
+        ):
+            messages[name] = (
+                f"{clipped_count} of its {count} labels are over {REPORTED_VALUE_LIMIT:g} std from the "
+                f"task's mean (mean = {task.mean:g}, std = {task.std:g}), so this site reports no metrics "
+                "for it; ask the administrator for a task with their mean and std"
+            )
+    return messages
+
+
+def _find_clipped_rows(dataset: Dataset, name: str, task: TaskSettings) -> NDArray[np.bool_]:
+    return np.abs(dataset.labels[name].astype(np.float64) - task.mean) > REPORTED_VALUE_LIMIT * task.std

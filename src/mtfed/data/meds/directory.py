@@ -1,0 +1,185 @@
+"""The file layout of a MEDS directory."""
+
+import os
+import re
+from collections import Counter
+from collections.abc import Collection
+from pathlib import Path
+
+from mtfed.data.meds.delta_log import list_current_files, list_partitions
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
+from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.errors import DataError
+
+EVENTS_DIRECTORY = "data"
+LABELS_DIRECTORY = "labels"
+SPLITS_FILE = "metadata/subject_splits.parquet"
+CODES_FILE = "metadata/codes.parquet"
+METADATA_FILE = "metadata/dataset.json"
+IDENTIFIERS_FILE = "metadata/subject_identifiers.parquet"
+"""Not part of MEDS: the original identifier of each `subject_id`, written by `mtfed data import`."""
+MAPPING_FILE = "metadata/code_mapping.csv"
+"""Not part of MEDS: the hospital's mapping of its local codes and units to the schema."""
+IMPORT_FILE = "metadata/import.json"
+WORD_CODES_FILE = "metadata/word_codes.json"
+LABEL_COLUMNS_FILE = "metadata/label_columns.json"
+EXPORTS_FILE = "metadata/exports.json"
+"""None of these is part of MEDS: see `mtfed.data.meds.import_records`."""
+LABEL_UNIT_FILE = "unit.txt"
+"""Not part of MEDS: the unit of a regression task's labels, in the task's directory."""
+
+TRAIN_SPLIT = "train"
+TUNING_SPLIT = "tuning"
+HELD_OUT_SPLIT = "held_out"
+
+_SPLIT_DIRECTORY_NAMES = {
+    HELD_OUT_SPLIT: {HELD_OUT_SPLIT, "held-out", "heldout", "holdout", "test"},
+    TUNING_SPLIT: {TUNING_SPLIT, "validation", "valid", "val"},
+    TRAIN_SPLIT: {TRAIN_SPLIT, "training"},
+}
+SPLITS_BY_NAME = {name: split for split, names in _SPLIT_DIRECTORY_NAMES.items() for name in names}
+_SPLIT_PARTITION = re.compile(r"^(?:\w*split|subset|set|partition)=")
+"""The start of a directory's name as Spark, Hive and Arrow write it for a partition column."""
+
+
+def list_parquet_files(directory: Path) -> list[Path]:
+    """List the Parquet files under `directory`, except those that Spark, Hive, Arrow or Delta Lake skip."""
+    paths: list[Path] = []
+    for parent, directory_names, file_names in os.walk(
+        directory, onerror=_raise_if_present, followlinks=True
+    ):
+        if (current_paths := list_current_files(Path(parent))) is not None:
+            paths += current_paths
+            directory_names.clear()
+            continue
+        directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
+        paths += [
+            Path(parent, name)
+            for name in file_names
+            if name.lower().endswith(".parquet") and not _is_hidden(name)
+        ]
+    return sorted(paths)
+
+
+def _is_hidden(name: str) -> bool:
+    """Match `._0.parquet` and uncommitted writes in `_temporary`, but not the partition `_day=1`."""
+    return name.startswith(".") or (name.startswith("_") and "=" not in name)
+
+
+def _raise_if_present(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError | NotADirectoryError):
+        raise DataError(f"cannot list {error.filename}: {error.strerror}") from error
+
+
+def list_event_files(directory: Path) -> list[Path]:
+    paths = list_parquet_files(directory / EVENTS_DIRECTORY)
+    if not paths:
+        raise DataError(f"{directory} is not a MEDS directory: it has no {EVENTS_DIRECTORY}/**/*.parquet")
+    return paths
+
+
+def list_label_files(directory: Path, task: str) -> list[Path]:
+    return list_parquet_files(_find_task_directory(directory, task))
+
+
+def read_label_unit(directory: Path, task: str) -> str:
+    """Read the unit that the MEDS `directory` states for the labels of `task`. Empty is unstated."""
+    path = _find_task_directory(directory, task) / LABEL_UNIT_FILE
+    try:
+        return path.read_text(encoding="utf-8-sig").strip() if path.exists() else ""
+    except UnicodeError as error:
+        raise DataError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+
+
+def _find_task_directory(directory: Path, task: str) -> Path:
+    """Find the directory of `task`, which may be named in another letter case."""
+    path = directory / LABELS_DIRECTORY / task
+    if path.exists():
+        return path
+    return min(
+        (other for other in path.parent.glob("*") if other.name.casefold() == task.casefold()), default=path
+    )
+
+
+def list_task_directories(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[Path]:
+    """List the label directories that `policy` allows. A task's name may start with an underscore."""
+    if policy.allowed_tasks is not None:
+        return sorted({_find_task_directory(directory, task) for task in policy.allowed_tasks})
+    return sorted(path for path in (directory / LABELS_DIRECTORY).glob("[!.]*") if path.name != "_temporary")
+
+
+def list_all_label_files(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[Path]:
+    return [
+        path for parent in list_task_directories(directory, policy) for path in list_parquet_files(parent)
+    ]
+
+
+def list_split_files(directory: Path, policy: ReadPolicy) -> list[tuple[str, Path]]:
+    """List the event and label files in a directory or partition of a split, held-out files first."""
+    paths = list_event_files(directory)
+    parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
+    for path in list_all_label_files(directory, policy):
+        parents[path] = path.relative_to(directory).parts[2:-1]
+    # With column mapping or random prefixes, only the log of a Delta Lake table has the partition values.
+    parents = {path: (*parts, *list_partitions(path)) for path, parts in parents.items()}
+    return [
+        (split, path)
+        for split, names in _SPLIT_DIRECTORY_NAMES.items()
+        for path, parts in parents.items()
+        if any(_SPLIT_PARTITION.sub("", part.lower()) in names for part in parts)
+    ]
+
+
+def list_tasks(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[str]:
+    """List the tasks that have label files in the MEDS `directory`."""
+    list_event_files(directory)
+    return sorted({path.relative_to(directory).parts[1] for path in list_all_label_files(directory, policy)})
+
+
+def select_labelled_tasks(
+    directory: Path, tasks: Collection[str], policy: ReadPolicy = UNRESTRICTED
+) -> list[str]:
+    """List those of a model's `tasks` that have label files in the MEDS `directory`.
+
+    Letter case is ignored, unless two of `tasks` differ only in it.
+    """
+    list_event_files(directory)
+    counts = Counter(task.casefold() for task in tasks)
+    names = {path.name for path in list_task_directories(directory)}
+    return sorted(
+        task
+        for task in filter(policy.allows_task, tasks)
+        if (task in names or counts[task.casefold()] == 1) and list_label_files(directory, task)
+    )
+
+
+def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> str:
+    """Hash the name, size and modification time of each file that features or labels depend on."""
+    paths = list_event_files(directory) + list_all_label_files(directory, policy)
+    other_paths = [
+        directory / name
+        for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE, WORD_CODES_FILE)
+    ]
+    other_paths += [path / LABEL_UNIT_FILE for path in list_task_directories(directory, policy)]
+    entries = [(os.fsencode(name), 0, 0) for name in list_excluded_tasks(directory, policy)]
+    return hash_bytes(
+        encode(entries + _describe_files(directory, [*paths, *filter(Path.exists, other_paths)]))
+    )
+
+
+def compute_label_fingerprint(directory: Path, task: str) -> str:
+    """Like `compute_fingerprint`, for only the label files of `task`."""
+    return hash_bytes(encode(_describe_files(directory, list_label_files(directory, task))))
+
+
+def _describe_files(directory: Path, paths: list[Path]) -> list[tuple[bytes, int, int]]:
+    return [
+        (os.fsencode(path.relative_to(directory)), (status := path.stat()).st_size, status.st_mtime_ns)
+        for path in paths
+    ]
+
+
+def list_excluded_tasks(directory: Path, policy: ReadPolicy) -> list[str]:
+    """List the names of the label directories that `policy` does not allow, without entering them."""
+    allowed_paths = list_task_directories(directory, policy)
+    return [path.name for path in list_task_directories(directory) if path not in allowed_paths]

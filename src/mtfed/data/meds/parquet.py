@@ -1,0 +1,174 @@
+"""Reading a Parquet file in batches, with the column types of MEDS.
+
+PyArrow decodes the file, because it verifies page checksums and reads a fixed offset such as +05:30.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+import polars as pl
+import pyarrow as pa
+from blake3 import blake3
+from pyarrow import parquet
+
+from mtfed.data.meds.delta_log import find_snapshot, has_ward_directories, read_partition_values
+from mtfed.protocol.errors import DataError
+
+BATCH_ROW_COUNT = 500_000
+_MAXIMUM_EXACT_FLOAT = 2**53
+_CHECKSUM_MARKER = b"mtfed footer checksum 1"
+_PARTITION_TYPES = {
+    **dict.fromkeys(["code", "unit", "text_value"], pa.string()),
+    **dict.fromkeys(["subject_id", "integer_value"], pa.int64()),
+    **dict.fromkeys(["numeric_value", "float_value"], pa.float64()),
+    "boolean_value": pa.bool_(),
+}
+_TRAILER_SIZE = 8
+"""A Parquet file ends with its footer, the footer's size in 4 bytes, and `PAR1`."""
+
+
+@contextlib.contextmanager
+def translate_errors(path: Path) -> Iterator[None]:
+    """Translate a failure of PyArrow or Polars while reading `path` to `DataError`."""
+    try:
+        yield
+    except MemoryError as error:
+        raise DataError(f"{path} needs more memory than this process may use") from error
+    except (
+        pa.ArrowException,
+        pl.exceptions.PolarsError,
+        pl.exceptions.PanicException,
+        OSError,
+        UnicodeError,
+    ) as error:
+        first_line = str(error).strip().partition("\n")[0]
+        raise DataError(f"cannot read {path}: {first_line}") from error
+
+
+def read_table(path: Path, schema: pl.Schema) -> pl.DataFrame:
+    """Read the columns of `schema` from the Parquet file at `path`, or raise `DataError`."""
+    with translate_errors(path):
+        batches = ParquetReader(path).iterate_batches(schema.names())
+        return pl.concat([schema.to_frame(), *(batch.cast(schema) for batch in batches)])
+
+
+def insert_footer_checksum(file: BinaryIO) -> None:
+    """Protect the footer, which page checksums omit, with a hash in the unreferenced bytes before it.
+
+    Other readers skip those bytes, and a tool that rewrites the file drops them.
+    """
+    file.seek(offset := _find_footer_offset(file))
+    footer = file.read()
+    file.seek(offset)
+    file.write(_CHECKSUM_MARKER + blake3(footer).digest() + footer)
+
+
+def _has_corrupt_footer(file: BinaryIO) -> bool:
+    file.seek(max(_find_footer_offset(file) - len(_CHECKSUM_MARKER) - blake3.digest_size, 0))
+    marker, checksum = file.read(len(_CHECKSUM_MARKER)), file.read(blake3.digest_size)
+    return marker == _CHECKSUM_MARKER and checksum != blake3(file.read()).digest()
+
+
+def _has_instants(metadata: parquet.FileMetaData) -> bool:
+    """Tell Spark and Hive, whose INT96 is in UTC, from Impala and Trino, whose INT96 is a local time."""
+    return any(key.startswith((b"org.apache.spark.", b"writer.time.zone")) for key in metadata.metadata or {})
+
+
+def _find_footer_offset(file: BinaryIO) -> int:
+    return file.seek(-_TRAILER_SIZE, os.SEEK_END) - int.from_bytes(file.read(4), "little")
+
+
+class ParquetReader:
+    def __init__(self, path: Path, *, is_int96_naive: bool = False) -> None:
+        self.path = path
+        with self._open_file() as file:
+            self.row_count: int = file.metadata.num_rows
+            types = {field.name: field.type for field in file.schema_arrow}
+            self.footer_entries: dict[bytes, bytes] = file.metadata.metadata or {}
+            self.has_instants = _has_instants(file.metadata)
+            if self.has_instants and not is_int96_naive:  # Spark and Hive store UTC in zoneless INT96.
+                paths = {column.path for column in file.schema if column.physical_type == "INT96"}
+                types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
+        snapshot = find_snapshot(resolved_path := path.parent.resolve() / path.name)
+        self.is_in_delta_table = snapshot is not None
+        values = snapshot.partition_values[resolved_path] if snapshot else read_partition_values(path)
+        names = (snapshot and snapshot.column_names) or {name: name for name in (*types, *values)}
+        self._stored_names = {names[name]: name for name in types if name in names}
+        self.partition_values = {
+            names[name]: value or None
+            for name, value in values.items()
+            if names.get(name) in _PARTITION_TYPES and name not in types
+        }
+        """The columns that a partitioned table keeps outside of its files."""
+        if "unit" in self.partition_values and (
+            snapshot.has_ward_partitions if snapshot else has_ward_directories(path)
+        ):
+            del self.partition_values["unit"]
+        self.column_types: dict[str, pa.DataType] = {
+            **{name: types[stored_name] for name, stored_name in self._stored_names.items()},
+            **{name: _PARTITION_TYPES[name] for name in self.partition_values},
+        }
+
+    def get_zone(self, column: str) -> str | None:
+        return getattr(self.column_types.get(column), "tz", None)
+
+    def iterate_batches(
+        self, columns: Sequence[str], optional_columns: Sequence[str] = ()
+    ) -> Iterator[pl.DataFrame]:
+        """Yield the rows, with `subject_id` as int64 and with times that have a zone as naive UTC.
+
+        A file without rows yields nothing, whichever columns it has.
+        """
+        if not self.row_count:
+            return
+        if missing := [name for name in columns if name not in self.column_types]:
+            raise DataError(
+                f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
+            )
+        names = [*columns, *(name for name in optional_columns if name in self.column_types)]
+        stored_names = [self._stored_names[name] for name in names if name in self._stored_names]
+        row_count = 0
+        with self._open_file() as file:
+            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=stored_names, use_threads=False):
+                batch.validate(full=True)
+                row_count += batch.num_rows
+                yield pl.DataFrame(
+                    [self._convert_column(name, self._get_column(batch, name)) for name in names]
+                )
+        if row_count != self.row_count:
+            raise DataError(f"cannot read {self.path}: it has {row_count} of its {self.row_count} rows")
+
+    @contextlib.contextmanager
+    def _open_file(self) -> Iterator[parquet.ParquetFile]:
+        with translate_errors(self.path), self.path.open("rb") as file:
+            parquet_file = parquet.ParquetFile(
+                file, pre_buffer=False, coerce_int96_timestamp_unit="us", page_checksum_verification=True
+            )
+            if _has_corrupt_footer(file):
+                raise DataError(f"cannot read {self.path}: its footer does not match its checksum")
+            yield parquet_file
+
+    def _get_column(self, batch: pa.RecordBatch, name: str) -> pa.Array:
+        if name in self._stored_names:
+            return batch[self._stored_names[name]]
+        value = pa.scalar(self.partition_values[name], pa.string()).cast(self.column_types[name])
+        return pa.repeat(value, batch.num_rows)
+
+    def _convert_column(self, name: str, column: pa.Array) -> pl.Series:
+        if pa.types.is_timestamp(column.type):
+            column = column.cast(pa.timestamp(column.type.unit))
+        series = pl.Series(name, column)
+        if name != "subject_id":
+            return series
+        is_exact_float = series.dtype == pl.Float64 and (series.abs() < _MAXIMUM_EXACT_FLOAT).all()
+        if series.dtype.is_integer() or series.dtype.is_decimal() or is_exact_float:
+            subject_ids = series.cast(pl.Int64)
+            if (subject_ids == series).all():
+                return subject_ids
+        raise DataError(
+            f"{self.path}: column subject_id has type {column.type}, but MEDS requires int64; "
+            "convert it, or export the table as CSV for `mtfed data import`, which maps any identifier"
+        )

@@ -1,0 +1,1 @@
+"""What a hospital's codes, times, results and units mean."""

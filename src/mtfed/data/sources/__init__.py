@@ -1,0 +1,1 @@
+"""Reading a hospital's exports as typed rows."""

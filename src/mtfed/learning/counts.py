@@ -1,0 +1,58 @@
+"""The sites' registered label counts, lowered to what the sums of training rounds have confirmed."""
+
+from collections.abc import Iterable, Mapping
+
+from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
+from mtfed.protocol.rounds import RoundPlan
+
+_TOLERATED_COUNT_RATIO = 1.1
+"""A site's data can shrink between a plan and its update."""
+
+
+def list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:
+    """Return the uncapped count of those of `site_ids` that train `task`. A head's sum has every subject."""
+    members = {site_id: plan.members[site_id] for site_id in site_ids}
+    return {
+        site_id: min(member.uncapped_counts.get(task, member.label_counts[task]), MAXIMUM_LABEL_COUNT)
+        for site_id, member in members.items()
+        if task in member.label_counts
+    }
+
+
+def limit_counts(counts: Mapping[str, int], limits: Mapping[str, int]) -> dict[str, int]:
+    """Return the sites' registered `counts` of a task, under its `LearningState.count_limits`."""
+    return {
+        site_id: min(count, limits.get(site_id, MAXIMUM_LABEL_COUNT)) for site_id, count in counts.items()
+    }
+
+
+def compute_count_limits(
+    plan: RoundPlan, task_sites: Mapping[str, Iterable[str]], summed_counts: Mapping[str, float]
+) -> dict[str, dict[str, int]]:
+    """Return the `count_limits` after a round whose sums have `summed_counts` subjects of `task_sites`.
+
+    A site with a privacy budget adds a weight to the sum instead of its count, so it gets no limit.
+    """
+    limits = dict(plan.learning_state.count_limits or {})
+    for task, summed_count in summed_counts.items():
+        counts = list_subject_counts(plan, task, task_sites[task])
+        kept = {site_id: limit for site_id, limit in limits.get(task, {}).items() if site_id not in counts}
+        exact_counts = {
+            site_id: count
+            for site_id, count in counts.items()
+            if plan.members[site_id].noise_scope != "budget"
+        }
+        limits[task] = kept | _lower_largest_counts(exact_counts, summed_count)
+    return {task: limits[task] for task in task_sites if limits.get(task)}
+
+
+def _lower_largest_counts(counts: Mapping[str, int], total: float) -> dict[str, int]:
+    """Return the common limit of the largest `counts` under which all add up to `total`, by site."""
+    if sum(counts.values()) <= _TOLERATED_COUNT_RATIO * total:
+        return {}
+    site_ids = sorted(counts, key=lambda site_id: (counts[site_id], site_id))
+    for index, site_id in enumerate(site_ids):
+        if (limit := total / (len(site_ids) - index)) < counts[site_id]:
+            return dict.fromkeys(site_ids[index:], max(round(limit), 1))
+        total -= counts[site_id]
+    return {}

@@ -1,0 +1,391 @@
+"""A head's step, from the sum of its sites' terms. See journal/summed-heads.md.
+
+The sum has the gradient over all rows, so the head's fixed point is that of pooled training, however the
+subjects are split. It also has the curvature along the bias and a few *probes*: the head, its training
+head and its last steps. The step is a Newton step in their span, and a gradient step outside it.
+
+Inside this module, embeddings are divided by their mean norm, and weights are multiplied by it.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from mtfed.codec import Model, Vector, get_head, get_training_head
+from mtfed.learning.divergence import is_reset_round
+from mtfed.learning.lending import Prior, create_prior
+from mtfed.learning.linear_algebra import (
+    clip_eigenvalues,
+    compute_dot,
+    invert_matrix,
+    multiply_arrays,
+    orthonormalize_vectors,
+)
+from mtfed.learning.saturation import compute_excess_drift, compute_excess_scale
+from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks.statistics import (
+    BIAS_INPUT,
+    CLIPPED_FACTOR,
+    ERROR_LIMIT,
+    NOISE_SCALE,
+    NORM_FACTOR,
+    OMITTED_INPUT,
+    PROBE_COUNT,
+    Doubles,
+    Terms,
+    compute_noise_scale,
+)
+
+WARMUP_ROUND_COUNT = 2
+"""A new head follows its training head for this many rounds. Newton's method diverges from further away."""
+
+_HALF_KEPT_EVENT_COUNT = 100
+"""With this many events, a new head has half the weights of its training head."""
+_MINIMUM_SQUARED_ERROR = 1e-4
+"""The sites divide by a task's squared error, so it must be positive."""
+_DAMPING = 0.03
+"""The addition to the Hessian's diagonal, relative to its mean eigenvalue."""
+_NOISE_DAMPING = 2.0
+"""A further addition, relative to the noise in the gradient. It grows as a weak signal narrows the prior, so
+that the head still averages its noise over as many rounds."""
+_TRACE_FRACTION = 0.25
+"""Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
+_MEAN_SHRINKAGE = 1.5
+_MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
+"""The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
+_BIAS_DRIFT_VARIANCES = {"binary": 0.03, "regression": 0.003}
+"""The expected square of the change of a head's mean output in one round, at a head rate of 1."""
+_HALF_GAIN_ABSENT_FRACTION = 0.03
+"""With this fraction of the subjects absent, a bias keeps half of its gain beyond the head's rate."""
+_OMITTED_ERROR_VARIANCE = 0.005
+"""The expected square of the part of a bias's error that `omitted_error` has."""
+_EXCESS_ERROR_LIMIT = 9.0
+"""In standardized labels. A higher one adds more noise to a small federation's mean than it removes bias."""
+_MAXIMUM_CURVATURE_RATIO = 1.5
+"""Of all of a regression's subjects to their bounded terms, unless the head is far from its labels."""
+_ORDINARY_NOISE_VARIANCE = 1.5
+"""The constants here suit the noise of all of a task's sites, if two thirds of them add `NOISE_SCALE`."""
+_CLIPPED_NOISE_RATIO = 2.0
+"""The target of a task's `clipped_sum`, relative to its noise."""
+_BUDGET_NOISE_FRACTION = 0.3
+"""The part of the budgets' noise that counts in that target. All of it would clip a fifth of a risk."""
+_UNIT_CHANGE_RANGE = (0.9, 2.0)
+_MAXIMUM_UNIT_FACTOR = 8.0
+"""At this factor, a regression's bound is about that of the standardized labels themselves."""
+_NORM_CHANGE_VARIANCE = 0.06
+"""The expected square of the relative change of the embeddings' mean norm in one round."""
+_MAXIMUM_NORM_RATIO = 2.0
+"""No head steps while the embeddings are this much longer than the plan assumes. The step would overshoot."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class FreshHead:
+    head: Vector
+    training_head: Vector
+    state: TaskState
+    squared_error: float
+    lending_tasks: tuple[str, ...]
+
+
+def get_units(task: TaskSettings, squared_error: float | None, state: TaskState) -> tuple[float, float]:
+    """Return the divisors of a row's error and of its curvature, which bring a subject's term to about 1.
+
+    The rows of a long stay all err in one direction in a regression task. Clipping that subject's term
+    would bias the head toward short stays, so the divisors grow with the row ratio. They grow further with
+    the state's `unit_factor`, which `_adapt_unit_factor` takes from the subjects that are still clipped.
+    """
+    factor = state.unit_factor or 1.0
+    if task.type == "binary":
+        return factor, 0.5 * factor
+    root = math.sqrt(max(state.row_ratio, 1))
+    factor *= root * math.sqrt(root)
+    return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
+
+
+def get_excess_limit(squared_error: float | None) -> float:
+    """Return the largest error beyond a regression's bound that counts toward its bias, in error units.
+
+    `squared_error` is that of clipped errors, so a long tail has a low one, and needs more units.
+    """
+    return min(max(_EXCESS_ERROR_LIMIT / ERROR_LIMIT / math.sqrt(squared_error or 1), 2.5), 12)
+
+
+def create_probes(head: Vector | Doubles, training_head: Vector, state: TaskState) -> Doubles:
+    """Return `PROBE_COUNT` rows, each of which is orthonormal or zero."""
+    size = len(head) - 1
+    steps = [np.frombuffer(step, np.int8).astype(np.float64) for step in state.steps if len(step) == size]
+    vectors = [
+        head[:-1].astype(np.float64),
+        training_head[:-1].astype(np.float64),
+        *steps,
+        *[np.zeros(size)] * PROBE_COUNT,
+    ]
+    return orthonormalize_vectors(vectors[:PROBE_COUNT])
+
+
+def update_heads(
+    layout: Layout, plan: RoundPlan, parent: Model, sums: Mapping[str, Terms], delivered: Mapping[str, float]
+) -> dict[str, FreshHead]:
+    """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
+    if is_reset_round(plan):
+        return dict.fromkeys(sums, _create_cleared_head(layout))
+    sums = {task: add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
+    pooled_row = sum(
+        (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
+    )
+    pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
+    assumed_norm = plan.learning_state.embedding_norm or 0
+    has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
+    return {
+        task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
+        for task, terms in sums.items()
+    }
+
+
+def add_surplus_noise(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> Terms:
+    """Return `terms` with the `excess_noise_variance` of the sites beyond the few that share the noise."""
+    site_count = sum(
+        task in member.label_counts and member.noise_scope != "none" for member in plan.members.values()
+    )
+    variance = delivered_fraction * site_count / plan.noise_site_counts[task]
+    terms = terms.copy()
+    terms["excess_noise_variance"] += max(variance / _ORDINARY_NOISE_VARIANCE - 1, 0)
+    return terms
+
+
+def _create_cleared_head(layout: Layout) -> FreshHead:
+    zeros, state = np.zeros(layout.head_size, np.float32), TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
+    return FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
+
+
+def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float | None:
+    """Return the posterior mean norm of the embeddings. With 100 subjects, its noise is half of it."""
+    previous = plan.learning_state.embedding_norm or None
+    if not sums:
+        return previous
+    norm_sum = math.fsum(float(terms["head"]["norm_sum"]) for terms in sums.values()) / NORM_FACTOR
+    count = max(math.fsum(max(float(terms["subject_count"]), 0) for terms in sums.values()), 1)
+    noise_scales = [compute_noise_scale(terms) / NORM_FACTOR / count for terms in sums.values()]
+    noise_variance = _ORDINARY_NOISE_VARIANCE * math.fsum(scale * scale for scale in noise_scales)
+    change = norm_sum / count - 1
+    # A change beyond 3 standard deviations of the noise widens its own prior.
+    variance = (_NORM_CHANGE_VARIANCE if previous else 1) + max(change * change - 9 * noise_variance, 0)
+    return (previous or 1) * min(max(1 + change * variance / (variance + noise_variance), 0.25), 4)
+
+
+def _get_largest_noise_scale(sums: Mapping[str, Terms]) -> float:
+    return max(map(compute_noise_scale, sums.values()), default=NOISE_SCALE)
+
+
+def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: Terms) -> float:
+    """Return the next `unit_factor`, at which the bound biases the gradient about as much as the noise does.
+
+    A binary error is at most 1, so only a subject with several rows can exceed the bound.
+    """
+    settings, noise_scale = plan.settings.tasks[task], compute_noise_scale(terms)
+    if settings.type == "binary" and task in plan.budget_only_tasks:
+        noise_scale = max(_BUDGET_NOISE_FRACTION * noise_scale, NOISE_SCALE)
+    target = _CLIPPED_NOISE_RATIO * noise_scale
+    excess = float(terms["clipped_sum"])
+    change = math.sqrt(math.sqrt((max(excess, 0) if settings.type == "binary" else abs(excess)) / target))
+    factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
+    limit = min(state.row_ratio, _MAXIMUM_UNIT_FACTOR) if settings.type == "binary" else _MAXIMUM_UNIT_FACTOR
+    return max(min(factor, limit), 1.0)
+
+
+def _update_head(
+    layout: Layout,
+    plan: RoundPlan,
+    parent: Model,
+    task: str,
+    terms: Terms,
+    pooled_mean: Doubles,
+    delivered_fraction: float,
+    *,
+    has_norm: bool,
+) -> FreshHead:
+    if plan.learning_state.get_task(task).is_diverged:
+        return _create_cleared_head(layout)
+    settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
+    training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
+    # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
+    training_head[:-1] *= 1 - plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
+    state = plan.learning_state.get_task(task)
+    if task not in parent.heads:
+        state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
+    head: Vector | Doubles = get_head(layout, parent, task)
+    prior = create_prior(layout, plan, parent, task)
+    squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
+    if state.warmup_round_count:
+        # The training head of a task with few events is mostly noise, which the steps would remove slowly.
+        kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
+        mean_output = (plan.learning_state.embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
+        head = np.append(
+            kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
+        )
+        state = replace(state, warmup_round_count=state.warmup_round_count - 1)
+    elif state.row_ratio and has_norm:  # Else the terms had provisional units.
+        step, output_variance, signal = _compute_step(
+            plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
+        )
+        head = _move_head(plan, task, head.astype(np.float64), step, terms, delivered_fraction)
+        direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
+        steps = (direction, *state.steps)[: PROBE_COUNT - 2]
+        if settings.type == "regression":
+            signal /= plan.learning_state.squared_errors.get(task, 1)
+        signal = signal if state.signal is UNSET else (state.signal + signal) / 2
+        state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
+    elif not state.steps and (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
+        # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
+        head = training_head if training_head[:-1].any() else head
+    if task in parent.heads:
+        state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
+    mean_embedding = (plan.learning_state.embedding_norm or 1) * pooled_mean
+    training_head[-1] -= compute_excess_drift(training_head, head.astype(np.float64), mean_embedding)
+    return FreshHead(
+        head=head.astype(np.float32),
+        training_head=training_head.astype(np.float32),
+        state=replace(state, row_ratio=max(float(terms["row_count"]) / subject_count, 1.0)),
+        squared_error=max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR),
+        lending_tasks=prior.lending_tasks,
+    )
+
+
+def _move_head(
+    plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: Terms, delivered_fraction: float
+) -> Doubles:
+    """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
+    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
+    change = compute_head_rate(settings, plan.rate) * delivered_fraction * step
+    change[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
+    if settings.type == "binary":
+        shrinkage = delivered_fraction * compute_excess_scale(
+            head,
+            terms,
+            embedding_norm=plan.learning_state.embedding_norm or 1,
+            gain=math.sqrt(state.row_ratio) / (state.unit_factor or 1),  # A cube root is not bit-exact.
+        )
+        if shrinkage > _measure_shrinkage(change[:-1], head[:-1]):
+            return (1 - shrinkage) * head
+    return head + change
+
+
+def _compute_step(
+    plan: RoundPlan,
+    task: str,
+    head: Vector | Doubles,
+    training_head: Vector,
+    task_terms: Terms,
+    prior: Prior,
+    pooled_mean: Doubles,
+) -> tuple[Doubles, float, float]:
+    """Return a step that keeps the mean output, the outputs' variance, and their covariance with labels."""
+    state, size = plan.learning_state, len(head) - 1
+    terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
+    error_unit, curvature_unit = get_units(
+        plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task)
+    )
+    norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
+    weights = norm * head[:-1].astype(np.float64)
+    curvature = curvature_unit * _get_bias_curvature(task_terms)
+
+    # The task's mean embedding, shrunk toward that of all tasks in proportion to its noise.
+    offset = curvature_unit * terms["bias_curvatures"][:-1] / curvature - pooled_mean
+    noise = noise_scale * curvature_unit / curvature
+    noise_energy = _MEAN_SHRINKAGE * size * noise * noise
+    mean = pooled_mean + offset * (1 - noise_energy / max(compute_dot(offset, offset), noise_energy))
+
+    # Eliminating the bias centers the embeddings at that mean.
+    bias_gradient = error_unit * float(terms["gradient"][-1]) / BIAS_INPUT
+    gradient = error_unit * terms["gradient"][:-1] - mean * bias_gradient
+    residual_covariance = -compute_dot(weights, gradient) / curvature
+    gradient += prior.apply_precision(weights - prior.mean)
+    probed_mean, probed_gradient = multiply_arrays(probes, mean), multiply_arrays(probes, gradient)
+    hessian = curvature_unit * (terms["probe_curvatures"] + terms["probe_curvatures"].T) / 2
+    is_used = probes.any(axis=1)
+    hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
+    # The first probe is the head. Clipping would turn the noise of its curvature into a signal.
+    covariance = compute_dot(weights, weights) * float(hessian[0, 0]) / curvature + residual_covariance
+    hessian = clip_eigenvalues(hessian)
+
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit / prior.signal_factor
+    damped = (
+        hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
+    )
+    step = -multiply_arrays(probes.T, invert_matrix(damped), probed_gradient)
+    remaining_curvature = _TRACE_FRACTION * max(curvature - math.fsum(hessian.diagonal().tolist()), 0)
+    remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
+    step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
+
+    step = _limit_step(step, weights, _MAXIMUM_STEP_NORMS[plan.settings.tasks[task].type])
+
+    probed_weights = multiply_arrays(probes, weights)
+    output_variance = max(
+        compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
+    )
+    return np.append(step / norm, -compute_dot(mean, step)), output_variance, covariance
+
+
+def _compute_bias_step(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> float:
+    """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
+
+    The encoder and the weights move the mean output in every round. At the head's falling rate, the bias
+    would lag them however exact its gradient is. See journal/low-mean-risk.md.
+    """
+    settings = plan.settings.tasks[task]
+    error, noise_variance = _estimate_bias_error(plan, task, terms)
+    # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
+    drift_variance = _BIAS_DRIFT_VARIANCES[settings.type] + max(error * error - 16 * noise_variance, 0)
+    rate = compute_head_rate(settings, plan.rate)
+    gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
+    # An absent site can have most of the positives, so the error may be that of the absence.
+    absence = (1 - delivered_fraction) / _HALF_GAIN_ABSENT_FRACTION
+    gain = min(gain, rate) + max(gain - rate, 0) / (1 + absence * absence)
+    return -delivered_fraction * gain * error
+
+
+def _estimate_bias_error(plan: RoundPlan, task: str, terms: Terms) -> tuple[float, float]:
+    """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
+    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
+    squared_error, noise_scale = plan.learning_state.squared_errors.get(task), compute_noise_scale(terms)
+    error_unit, curvature_unit = get_units(settings, squared_error, state)
+    curvature = curvature_unit * _get_bias_curvature(terms)
+    row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.
+    mean_curvature = 1.0 if settings.type == "regression" else min(squared_error or 0, 0.25)
+    full_curvature = max(row_gain * float(terms["subject_count"]) * mean_curvature, curvature)
+    # All parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
+    curvature_noise = curvature_unit * noise_scale / BIAS_INPUT
+    unit = error_unit / min(full_curvature, _MAXIMUM_CURVATURE_RATIO * (curvature + 2 * curvature_noise))
+    omitted_noise = noise_scale * unit / OMITTED_INPUT
+    omitted_weight = _OMITTED_ERROR_VARIANCE / (_OMITTED_ERROR_VARIANCE + omitted_noise * omitted_noise)
+    gains = np.array([unit / BIAS_INPUT, omitted_weight * unit / OMITTED_INPUT, 0])
+    if settings.type == "regression":
+        gains[-1] = error_unit * get_excess_limit(squared_error) / CLIPPED_FACTOR / full_curvature
+    sums = np.array([terms["head"]["gradient"][-1], terms["head"]["omitted_error"], terms["clipped_sum"]])
+    return compute_dot(gains, sums), compute_dot(gains, gains) * noise_scale * noise_scale
+
+
+def _get_bias_curvature(terms: Terms) -> float:
+    """Return the sum of the rows' curvatures, in curvature units, with a floor against its noise."""
+    return max(float(terms["head"]["bias_curvatures"][-1]), 2 * compute_noise_scale(terms)) / BIAS_INPUT
+
+
+def _measure_shrinkage(step: Doubles, weights: Doubles) -> float:
+    """Return the fraction of `weights` that `step` removes, from 0 to 1."""
+    return min(max(-compute_dot(step, weights) / (compute_dot(weights, weights) or 1), 0), 1)
+
+
+def _limit_step(step: Doubles, weights: Doubles, limit: float) -> Doubles:
+    """Limit the norm of `step`, apart from its component that shrinks `weights` toward a constant head."""
+    shrinkage = _measure_shrinkage(step, weights)
+    remainder = step + shrinkage * weights
+    return (
+        remainder * (limit / max(math.sqrt(compute_dot(remainder, remainder)), limit)) - shrinkage * weights
+    )

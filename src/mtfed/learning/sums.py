@@ -1,0 +1,20 @@
+"""The sums over a round's sites, which are all that learning reads."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from mtfed.codec import Vector
+from mtfed.tasks.statistics import Terms
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundSums:
+    tasks: Mapping[str, Terms]
+    """The tasks that have their quorum and their class minimum."""
+    mean_delta: Vector
+    """The weighted mean of the sites' coefficients. It is empty in a validation round."""
+    step_scales: tuple[float, ...]
+    expected_rms: tuple[float, ...]
+    """The `UplinkCode.expected_rms` of the next round."""
+    rounding_errors: tuple[float, ...] = ()
+    """For each tensor, a bound on the standard deviation of the rounding error in `mean_delta`."""

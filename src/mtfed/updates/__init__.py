@@ -1,0 +1,1 @@
+"""A site's update as residues, and the sums of a round's updates."""

@@ -1,0 +1,77 @@
+"""A site's part of a round's plan."""
+
+from msgspec.structs import replace
+
+from mtfed.learning.divergence import list_diverged_tasks
+from mtfed.learning.shift import select_validation_scope
+from mtfed.learning.weights import (
+    compute_task_shares,
+    normalize_weights,
+)
+from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.rounds import Assignment, Member, RoundPlan
+
+_TARGET_SECONDS = 8.0
+"""At 1 Mbps, the transfers of the "40m" encoder take 5 s of it."""
+_LARGE_MEMBER_COUNT = 100
+"""Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
+
+
+def get_member(plan: RoundPlan, site_id: str) -> Member:
+    if site_id not in plan.members:
+        raise RequestError(
+            ErrorCode.NOT_MEMBER, f"site {site_id} is not a member of round {plan.round_number}"
+        )
+    return plan.members[site_id]
+
+
+def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
+    """Return the part of `plan` that concerns `site_id`, in time independent of the member count."""
+    member = get_member(plan, site_id)
+    shares = compute_task_shares(member.label_counts, plan.task_weights, plan.total_label_counts)
+    # A head that stays zero fits the same error anew in each round. The encoder gradient of that fit never
+    # vanishes, and would make the encoder diverge (journal/new-user-check.md).
+    loss_weights = {
+        task: 0.0 if task in plan.untrained_tasks else share
+        for task, share in normalize_weights(shares).items()
+    }
+    noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
+    target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
+    training = plan.settings.training
+    if any(task in plan.settings.tasks for task in list_diverged_tasks(plan.learning_state)):
+        training = replace(training, anchor_strength=0.0)
+    if training.reduced_noise_factor < 1 and not member.allows_reduced_encoder_noise:
+        # The plan counts on all of this site's noise, even if it has consented since.
+        training = replace(training, encoder_noise=1.0)
+    return Assignment(
+        epoch=plan.epoch,
+        round_number=plan.round_number,
+        base_version=plan.base_version,
+        base_model_hash=plan.base_model_hash,
+        seconds_remaining=max(seconds_remaining, 0.0),
+        code=plan.code,
+        task_shares={task: member.weight_factor * share for task, share in shares.items()},
+        label_counts=member.label_counts | member.uncapped_counts,
+        trains_only_inputs=plan.trains_only_inputs,
+        clip_factor=plan.settings.aggregation.clip_factor,
+        target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
+        masking=plan.masking,
+        directive=TrainingDirective(
+            training=training,
+            tasks=plan.settings.tasks,
+            loss_weights=loss_weights,
+            noise_site_counts={task: noise_site_counts[task] for task in shares},
+            budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
+            encoder_noise_variances={
+                task: plan.encoder_noise_variances[task] for task in shares if plan.code
+            },
+            capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
+            squared_errors=plan.learning_state.squared_errors,
+            task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
+            embedding_norm=plan.learning_state.embedding_norm or 1.0,
+            validation_scopes={task: select_validation_scope(plan, task) for task in shares},
+            shares_validation_noise=plan.masking is not None,
+            is_last_round_unread=plan.is_last_round_unread,
+        ),
+    )

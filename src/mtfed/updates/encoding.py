@@ -1,0 +1,259 @@
+"""A site's update: residues that add across sites, under masks if the plan has them."""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import UNSET
+
+from mtfed.codec import Vector
+from mtfed.codec.geometry import check_finite
+from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
+    FIXED_POINT_SCALE,
+    Residues,
+    append_checksum,
+    compute_checksum,
+    encode_rotated,
+    is_within_bound,
+    rotate_values,
+)
+from mtfed.codec.subspace import reduce_layout
+from mtfed.masking.envelopes import create_masks
+from mtfed.masking.range_proofs import validate_proof
+from mtfed.protocol.base import Buffer, decode, encode
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    INPUT_TENSOR,
+    KEY_HOLDER_COUNT,
+    MAXIMUM_BOUND_EXPONENT,
+    ClassCounts,
+    EncoderPart,
+    RangeProof,
+)
+from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
+from mtfed.tasks.statistics import Doubles, Terms, flatten_terms
+from mtfed.updates.assignments import get_member
+from mtfed.updates.limits import RANGE_FACTOR, compute_bound_exponent
+from mtfed.updates.segments import Segments, encode_terms, get_segment_formats
+
+_OVERHEAD_SIZE = 4096
+"""A bound on the names, keys, scalars, envelopes and range proof of an update, and of each of its tasks."""
+_NO_CLASS_MINIMUM = ClassCounts()
+
+
+@dataclass(frozen=True, kw_only=True)
+class TrainingResult:
+    """An update before its encoding. A validation round has no `coefficients` and no `step_scales`."""
+
+    tasks: Mapping[str, Terms]
+    coefficients: Vector
+    """The encoder's delta in the round's subspace."""
+    step_scales: tuple[float, ...]
+    """The magnitude of each tensor's local step. It depends only on the encoder's code."""
+    largest_step_sum: float = math.inf
+    """A bound on the RMS of `coefficients` without their noise, in step scales. It stays at the site."""
+    largest_noise_rms: float = math.inf
+    """The same for their noise."""
+    is_scaled_down: bool = False
+
+
+def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
+    """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
+    ranges = [
+        RANGE_FACTOR[code.bits] * rms * scale
+        for rms, scale in zip(code.expected_rms, step_scales, strict=True)
+    ]
+    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+    return np.repeat(np.array(ranges, np.float32), sizes)
+
+
+def _scale_coefficients(
+    layout: Layout, assignment: Assignment, code: UplinkCode, result: TrainingResult
+) -> Vector:
+    """Return the weighted coefficients, relative to half of the modulus."""
+    check_finite(result.coefficients, "the encoder delta")
+    weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
+    return np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
+
+
+def _flatten_finite_terms(task: str, terms: Terms) -> Doubles:
+    if not np.isfinite(values := flatten_terms(terms)).all():
+        raise FormatError(f"the terms of task {task} have a non-finite value")
+    return values
+
+
+def measure_residues(layout: Layout, assignment: Assignment, result: TrainingResult) -> dict[str, float]:
+    """Return the size of each segment of `result`, before the rounding and the modulus.
+
+    It is the encoder's largest residue, or the sum of the magnitudes of a task's, each rounded up.
+    """
+    sizes = {ENCODER_SEGMENT: 0.0}
+    if (code := assignment.code) is not None:
+        values = _scale_coefficients(layout, assignment, code, result)
+        peak = float(np.abs(rotate_values(values, sign_seed=code.subspace.seed)).max())
+        sizes[ENCODER_SEGMENT] = peak * (1 << (code.bits - 1))
+    for task, terms in result.tasks.items():
+        sizes[task] = float(np.ceil(FIXED_POINT_SCALE * np.abs(_flatten_finite_terms(task, terms))).sum())
+    return sizes
+
+
+def encode_segments(
+    layout: Layout, assignment: Assignment, result: TrainingResult, generator: np.random.Generator
+) -> Segments:
+    """Return the residues of `result`, or raise `FormatError` if it has a non-finite value."""
+    code, formats = assignment.code, get_segment_formats(layout, assignment.code, result.tasks)
+    segments: Segments = {ENCODER_SEGMENT: np.zeros(0, formats[ENCODER_SEGMENT].dtype)}
+    if code is not None:
+        segments[ENCODER_SEGMENT] = encode_rotated(
+            _scale_coefficients(layout, assignment, code, result),
+            sign_seed=code.subspace.seed,
+            dtype=formats[ENCODER_SEGMENT].dtype,
+            generator=generator,
+        )
+    for task, terms in result.tasks.items():
+        segments[task] = encode_terms(_flatten_finite_terms(task, terms))
+    return {name: append_checksum(residues) for name, residues in segments.items()}
+
+
+def _find_encoder_part(layout: Layout, code: UplinkCode | None, coefficients: Vector) -> EncoderPart:
+    if code is None or not coefficients.any():
+        return "none"
+    slices = reduce_layout(layout, code.subspace).iterate_slices()
+    trains_others = any(coefficients[part].any() for tensor, part in slices if tensor.name != INPUT_TENSOR)
+    return "all" if trains_others else "inputs"
+
+
+def encode_update(
+    layout: Layout,
+    assignment: Assignment,
+    result: TrainingResult,
+    *,
+    site_id: str,
+    generator: np.random.Generator,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
+) -> bytes:
+    """Encode the result of local training. `generator` draws the rounding."""
+    segments = encode_segments(layout, assignment, result, generator)
+    return pack_update(
+        assignment,
+        segments,
+        sizes=measure_residues(layout, assignment, result),
+        encoder_part=_find_encoder_part(layout, assignment.code, result.coefficients),
+        step_scales=result.step_scales,
+        site_id=site_id,
+        classes=classes,
+        is_scaled_down=result.is_scaled_down,
+    )
+
+
+def _state_bound(assignment: Assignment, name: str, residues: Residues, size: float) -> int:
+    """Return the exponent for `size`, or one above every limit if a fault has taken a residue beyond it.
+
+    A range proof opens few coordinates, so it can miss a few corrupt ones. The checksum covers later faults.
+    """
+    exponent = compute_bound_exponent(assignment, name, size)
+    return exponent if is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent) else MAXIMUM_BOUND_EXPONENT
+
+
+def pack_update(
+    assignment: Assignment,
+    segments: Segments,
+    *,
+    sizes: Mapping[str, float],
+    encoder_part: EncoderPart,
+    step_scales: tuple[float, ...],
+    site_id: str,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
+    is_scaled_down: bool = False,
+) -> bytes:
+    """Return the update that has `segments`, under masks if the round has them. See `measure_residues`."""
+    exponents = {
+        name: _state_bound(assignment, name, residues, sizes[name]) for name, residues in segments.items()
+    }
+    proofs: dict[str, RangeProof] = {}
+    envelopes: tuple[bytes, ...] = ()
+    mask_checksums = {}
+    if assignment.masking is not None:
+        masks, envelopes, proofs = create_masks(
+            assignment.masking,
+            segments,
+            site_id=site_id,
+            classes=classes,
+            bound_exponents=exponents,
+            encoder_part=encoder_part,
+            encoder_weight=math.fsum(assignment.task_shares[task] for task in filter(None, segments)),
+        )
+        segments = {name: residues + masks[name] for name, residues in segments.items()}
+        mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
+    return encode(
+        Update(
+            site_id=site_id,
+            round_number=assignment.round_number,
+            base_model_hash=assignment.base_model_hash,
+            step_scales=step_scales,
+            segments={name: residues.data.cast("B") for name, residues in segments.items()},
+            bound_exponents={} if assignment.masking else exponents,
+            envelopes=envelopes,
+            range_proofs=proofs,
+            mask_checksums=mask_checksums,
+            is_scaled_down=is_scaled_down,
+        )
+    )
+
+
+def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
+    """Return read-only views of the update's residues, or raise `FormatError`."""
+    formats = get_segment_formats(layout, plan.code, update.tasks)
+    return {
+        name: value.parse_residues(update.segments.get(name, b""), name) for name, value in formats.items()
+    }
+
+
+def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
+    """Return a size that an update with `tasks` never exceeds."""
+    formats = get_segment_formats(layout, code, tasks).values()
+    return sum(value.size + _OVERHEAD_SIZE for value in formats) + 9 * len(layout.tensors)
+
+
+def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
+    """Check the form and the checksums of `payload`. Aggregation checks the size of its residues.
+
+    Raises `RequestError`: `LATE` for another round or base version, otherwise `INVALID_UPDATE`.
+    """
+    member = get_member(plan, site_id)
+    try:
+        update = decode(payload, Update)
+        if (update.round_number, update.base_model_hash) != (plan.round_number, plan.base_model_hash):
+            raise RequestError(
+                ErrorCode.LATE,
+                f"the update is for round {update.round_number} on model {update.base_model_hash}, "
+                f"expected round {plan.round_number} on model {plan.base_model_hash}",
+            )
+        if update.site_id != site_id:
+            raise FormatError(f"site_id is {update.site_id}, expected {site_id}")
+        if not update.tasks or not set(update.tasks) <= member.label_counts.keys():
+            raise FormatError(f"the tasks must be a non-empty subset of {sorted(member.label_counts)}")
+        if len(update.step_scales) != (expected_count := len(layout.tensors) if plan.code else 0):
+            raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
+        if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
+            raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
+        segments = parse_segments(layout, plan, update)
+        if update.bound_exponents.keys() != set(() if plan.masking else segments):
+            raise FormatError("bound_exponents must have an entry for each unmasked segment")
+        if update.range_proofs.keys() != set(segments if plan.masking else ()):
+            raise FormatError("range_proofs must have an entry for each masked segment")
+        for name, proof in update.range_proofs.items():
+            validate_proof(name, proof, segments[name].itemsize)
+        for name, residues in segments.items():
+            offset = compute_checksum(residues) - 1
+            if offset.tobytes() != (
+                update.mask_checksums.get(name) if plan.masking else bytes(offset.nbytes)
+            ):
+                raise FormatError(f"the segment of {name or 'the encoder'} has changed since its encoding")
+    except FormatError as error:
+        raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
+    return UpdateSummary(tasks=update.tasks, is_scaled_down=update.is_scaled_down or UNSET)

@@ -1,0 +1,139 @@
+"""The sums of a round's updates, which are all that learning reads.
+
+Residues add exactly, so the sums depend only on the sealed set: not on the order of the arrivals, and not
+on what was added before the seal.
+"""
+
+import math
+from collections.abc import Callable, Collection, Iterable, Sequence
+from statistics import median_low
+
+import numpy as np
+
+from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
+    Residues,
+    compute_checksum,
+    decode_rotated,
+    is_within_bound,
+)
+from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.sums import RoundSums
+from mtfed.learning.weights import compute_site_weight
+from mtfed.protocol.base import Buffer, decode
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.rounds import Receipt, RoundPlan, Update
+from mtfed.tasks.statistics import Terms
+from mtfed.updates.assignments import create_assignment
+from mtfed.updates.encoding import compute_ranges, parse_segments
+from mtfed.updates.limits import RANGE_FACTOR, compute_exponent_limit
+from mtfed.updates.ranges import check_range, compute_next_rms, keep_untrained_rms
+from mtfed.updates.segments import Segments, decode_terms, get_segment_formats
+
+ReadPayload = Callable[[Receipt], Buffer]
+
+
+class UpdateSum:
+    """The modular sum of validated updates of the round `plan`. After an exception it must be discarded."""
+
+    def __init__(self, layout: Layout, plan: RoundPlan) -> None:
+        self.plan = plan
+        self._layout = layout
+        formats = get_segment_formats(layout, plan.code, plan.settings.tasks)
+        self._segments: Segments = {
+            name: np.zeros(value.length, value.dtype) for name, value in formats.items()
+        }
+        self._receipts: dict[str, Receipt] = {}
+        self._limit_sums = dict.fromkeys(formats, 0)
+        self.out_of_range_sites: set[str] = set()
+        """The sites whose unmasked residues exceed their stated bound, or whose bound exceeds its limit."""
+        self._step_scales: list[tuple[float, ...]] = []
+
+    def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
+        """Add those of `receipts` that are not in the sum yet."""
+        for receipt in receipts:
+            if not self.contains_update(receipt):
+                update = decode(read_payload(receipt), Update)
+                assignment = create_assignment(self.plan, receipt.site_id, seconds_remaining=0)
+                for name, residues in parse_segments(self._layout, self.plan, update).items():
+                    self._segments[name] += residues
+                    limit = compute_exponent_limit(assignment, name)
+                    self._limit_sums[name] += 1 << limit
+                    exponent = update.bound_exponents.get(name)
+                    if exponent is not None and (
+                        exponent > limit or not is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+                    ):
+                        self.out_of_range_sites.add(receipt.site_id)
+                self._receipts[receipt.site_id] = receipt
+                self._step_scales.append(update.step_scales)
+
+    def contains_update(self, receipt: Receipt) -> bool:
+        return receipt.site_id in self._receipts
+
+    def is_subset(self, receipts: Collection[Receipt]) -> bool:
+        """Return whether every update in the sum is one of `receipts`."""
+        return {receipt.digest for receipt in self._receipts.values()} <= {
+            receipt.digest for receipt in receipts
+        }
+
+    def decode_sums(
+        self, tasks: Collection[str], mask_sums: Segments, *, is_encoder_withheld: bool = False
+    ) -> RoundSums:
+        """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
+        layout, code = self._layout, self.plan.code
+        segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
+        task_sums = {
+            task: self._decode_terms(task, self._remove_checksum(task, segments[task])) for task in tasks
+        }
+        if is_encoder_withheld:
+            residues = np.zeros_like(segments[ENCODER_SEGMENT][:-CHECKSUM_LENGTH])
+        else:
+            residues = self._remove_checksum(ENCODER_SEGMENT, segments[ENCODER_SEGMENT])
+        if code is None:
+            return RoundSums(
+                tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
+            )
+        reduced = reduce_layout(layout, code.subspace)
+        check_range(reduced, code, self.plan.settings.training, residues)
+        values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
+        weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
+        weight = weight or 1.0  # Sites that have only untrained tasks send zeros.
+        step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
+        error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
+        next_rms = compute_next_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))
+        if self.plan.trains_only_inputs:
+            next_rms = keep_untrained_rms(layout, code, next_rms)
+        return RoundSums(
+            rounding_errors=tuple(
+                error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
+            ),
+            tasks=task_sums,
+            mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
+            step_scales=step_scales,
+            expected_rms=next_rms,
+        )
+
+    def _remove_checksum(self, name: str, residues: Residues) -> Residues:
+        """Each update adds 1 to the checksum, so another value shows that masks remain in the sum."""
+        count = sum(name in (ENCODER_SEGMENT, *receipt.summary.tasks) for receipt in self._receipts.values())
+        if np.any(compute_checksum(residues) != np.array(count).astype(residues.dtype)):
+            message = f"the answers do not remove the masks of {name or 'the encoder'}"
+            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+        return residues[:-CHECKSUM_LENGTH]
+
+    def _decode_terms(self, task: str, residues: Residues) -> Terms:
+        head_size = self._layout.head_size if self.plan.code else None
+        if not is_within_bound(residues, self._limit_sums[task]):
+            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
+        return decode_terms(residues, head_size)
+
+
+def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:
+    """Return, for each task of `plan`, the sorted sites whose update has it."""
+    sites: dict[str, list[str]] = {task: [] for task in sorted(plan.quorums.heads)}
+    for receipt in sorted(receipts, key=lambda receipt: receipt.site_id):
+        for task in receipt.summary.tasks:
+            sites[task].append(receipt.site_id)
+    return sites
