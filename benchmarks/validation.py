@@ -20,7 +20,7 @@ from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationSummary
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
 SEED_COUNT = 50
 
@@ -44,11 +44,11 @@ def score_sites(export: Export, sites_directory: Path) -> dict[str, SiteRows]:
 
 def summarize_sites(task: TaskSettings, sites: SiteRows, seed: int | None) -> ValidationSummary:
     keys = [None if seed is None else f"{seed} {index}".encode() for index in range(len(sites))]
-    total = create_terms(None)
+    total = create_statistics(None)
     for rows, key in zip(sites, keys, strict=True):
-        terms = create_terms(None)
+        terms = create_statistics(None)
         add_validation_terms(terms, create_validation_report(task, *rows, noise_key=key), "", None)
-        flatten_terms(total)[:] += flatten_terms(terms)
+        flatten_statistics(total)[:] += flatten_statistics(terms)
     summary = summarize_validation(task, total, coverage=1)
     assert summary is not None
     return summary

@@ -20,7 +20,7 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.protocol.definition import Definition
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
 _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""
@@ -122,8 +122,8 @@ class Observer:
         ):
             embeddings = self._encoder.embed(torch.from_numpy(self._features))
         sums = self._compute_head_terms(record, embeddings)[len(self.candidates) :].double().sum(0).numpy()
-        terms = create_terms(self._encoder.layout.head_size)
-        flatten_terms(terms["head"])[:], terms["squared_error_sum"] = sums[:-1], sums[-1]
+        terms = create_statistics(self._encoder.layout.head_size)
+        flatten_statistics(terms["head"])[:], terms["squared_error_sum"] = sums[:-1], sums[-1]
         return Contribution(np.zeros(0), {self._task: terms})
 
     def _iterate_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
@@ -144,7 +144,7 @@ class Observer:
         slices = {spec.name: indexes for spec, indexes in encoder.layout.iterate_slices()}
 
         def read_head(part: Contribution) -> np.ndarray:
-            return np.r_[flatten_terms(part.tasks[task]["head"]), part.tasks[task]["squared_error_sum"]]
+            return np.r_[flatten_statistics(part.tasks[task]["head"]), part.tasks[task]["squared_error_sum"]]
 
         def create_filter(weights: Tensor, read: Callable[[Contribution], np.ndarray]) -> Filter:
             return lambda part: weights.double() @ torch.tensor(read(part))

@@ -16,7 +16,7 @@ from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
-from mtfed.tasks.statistics import Terms, flatten_terms
+from mtfed.tasks.statistics import TaskStatistics, flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult
 
@@ -30,7 +30,7 @@ class Contribution:
     """One site's part of a round's sums, or the sums themselves, without rounding."""
 
     encoder: np.ndarray
-    tasks: dict[str, Terms]
+    tasks: dict[str, TaskStatistics]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -121,8 +121,8 @@ def _train_site(site_id: str) -> tuple[bytes, Contribution]:
 
 
 def _add_contributions(parts: list[Contribution]) -> Contribution:
-    tasks: dict[str, Terms] = {}
+    tasks: dict[str, TaskStatistics] = {}
     for part in parts:
         for task, terms in part.tasks.items():
-            flatten_terms(tasks.setdefault(task, np.zeros_like(terms)))[:] += flatten_terms(terms)
+            flatten_statistics(tasks.setdefault(task, np.zeros_like(terms)))[:] += flatten_statistics(terms)
     return Contribution(sum(part.encoder for part in parts), tasks)

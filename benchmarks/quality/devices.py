@@ -14,7 +14,7 @@ from mtfed.cli.output import print_json
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.rounds.training import SiteTrainer, apply_policy
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult
 
@@ -65,7 +65,7 @@ def _compare_site(
         "validation_row_count": data.dataset.validation.row_count,
         "encoder_relative_error": _measure_error(actual.coefficients, expected.coefficients),
         "head_relative_error": max(
-            _measure_error(flatten_terms(actual.tasks[task]["head"]), flatten_terms(terms["head"]))
+            _measure_error(flatten_statistics(actual.tasks[task]["head"]), flatten_statistics(terms["head"]))
             for task, terms in expected.tasks.items()
         ),
         "is_repeatable": len({result.coefficients.tobytes() for result, _ in repeats}) == 1,

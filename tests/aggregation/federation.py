@@ -14,7 +14,7 @@ from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpe
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import CodecSettings, Settings
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, encode_update, validate_update
 
@@ -60,8 +60,8 @@ def is_model_finite(model):
 
 def draw_terms(head_size, subject_count, generator):
     """Return random terms of a training round, with plausible magnitudes."""
-    terms = create_terms(head_size)
-    flatten_terms(terms["head"])[:] = generator.uniform(-1, 1, len(flatten_terms(terms["head"])))
+    terms = create_statistics(head_size)
+    flatten_statistics(terms["head"])[:] = generator.uniform(-1, 1, len(flatten_statistics(terms["head"])))
     terms["head"]["bias_curvatures"][-1] = 0.1 * subject_count
     terms["head"]["probe_curvatures"] += 0.02 * subject_count * np.eye(len(terms["head"]["probe_curvatures"]))
     terms["head"]["norm_sum"] = 0.05 * subject_count
@@ -101,7 +101,7 @@ class Federation:
     def create_result(self, plan, site_id):
         counts = plan.members[site_id].label_counts
         if plan.code is None:
-            tasks = {task: create_terms(None) for task in counts}
+            tasks = {task: create_statistics(None) for task in counts}
             return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         generator = np.random.default_rng([plan.round_number, *site_id.encode()])
         value_count = reduce_layout(self.layout, plan.code.subspace).parameter_count

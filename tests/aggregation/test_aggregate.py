@@ -16,7 +16,7 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.settings import Settings
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import (
@@ -256,8 +256,8 @@ def test_a_removed_task_keeps_its_head_and_its_history_when_it_returns_below_quo
 def create_extreme_result(federation, plan, site_id, generator, magnitudes):
     result = federation.create_result(plan, site_id)
     for terms in result.tasks.values():
-        flatten_terms(terms)[:] = [
-            generator.choice(magnitudes) * generator.choice([-1, 1, 1]) for _ in flatten_terms(terms)
+        flatten_statistics(terms)[:] = [
+            generator.choice(magnitudes) * generator.choice([-1, 1, 1]) for _ in flatten_statistics(terms)
         ]
     factor = np.float32(min(generator.choice(magnitudes), 1))
     return dataclasses.replace(result, coefficients=factor * result.coefficients)

@@ -12,7 +12,7 @@ from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
 from mtfed.protocol.settings import CodecSettings, Settings
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.codes import UPDATE_SIZE
 from mtfed.updates.ranges import RangeOverflowError, check_range
 from mtfed.updates.segments import get_segment_formats
@@ -188,7 +188,7 @@ def test_a_task_update_that_is_out_of_range_refuses_the_round():
     federation = Federation()
     plan = federation.plan_round()
     results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS}
-    flatten_terms(results[SITE_IDS[0]].tasks["rare"])[-1] = 1e12
+    flatten_statistics(results[SITE_IDS[0]].tasks["rare"])[-1] = 1e12
     with pytest.raises(RoundRefusedError, match=f"of {SITE_IDS[0]} are out of range") as error:
         federation.commit_results(plan, results)
     assert error.value.reason == RefusalReason.SUSPECT_UPDATE

@@ -20,7 +20,7 @@ from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
-from mtfed.tasks.statistics import NOISE_SCALE, create_terms
+from mtfed.tasks.statistics import NOISE_SCALE, create_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
@@ -68,7 +68,7 @@ def cross_validate_rows(embeddings, labels, subject_ids):
 def create_site_terms(federation, directive, name, embeddings, labels, rows_per_subject=1):
     """The training head is the best constant for the site, as after a round in which it learns no weight."""
     layout, is_binary = federation.layout, directive.tasks[name].type == "binary"
-    terms, head = create_terms(layout.head_size), get_head(layout, federation.model, name)
+    terms, head = create_statistics(layout.head_size), get_head(layout, federation.model, name)
     rows = HeadRows(
         embeddings=torch.tensor(embeddings).float(),
         targets=torch.tensor(labels).float(),

@@ -8,7 +8,7 @@ import pytest
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size, validate_update
 from tests.aggregation.federation import (
     DEFINITION,
@@ -91,7 +91,7 @@ def test_a_non_finite_value_is_never_encoded(value, is_in_encoder):
     federation = Federation()
     plan = federation.plan_round()
     result = federation.create_result(plan, SITE_ID)
-    (result.coefficients if is_in_encoder else flatten_terms(result.tasks["rare"]))[-1] = value
+    (result.coefficients if is_in_encoder else flatten_statistics(result.tasks["rare"]))[-1] = value
     with pytest.raises(FormatError, match="non-finite"):
         federation.encode_result(plan, SITE_ID, result)
 

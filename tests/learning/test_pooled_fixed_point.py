@@ -12,7 +12,7 @@ from mtfed.model.training import sampling
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.configuration import Policy, PrivacyBudget
-from mtfed.tasks.statistics import NOISE_SCALE, flatten_terms
+from mtfed.tasks.statistics import NOISE_SCALE, flatten_statistics
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -225,7 +225,7 @@ def test_tiny_sites_with_a_small_budget_do_not_add_their_whole_noise_to_a_large_
 
     def record_noise(site_id, result):
         if site_id.startswith("tiny"):
-            deviations.append(flatten_terms(result.tasks["a"]["head"]).std())
+            deviations.append(flatten_statistics(result.tasks["a"]["head"]).std())
         return result
 
     federation.run_round(transform_result=record_noise)
@@ -346,6 +346,6 @@ def test_the_noise_of_a_sample_grows_with_the_subjects_that_each_stands_for(tmp_
         for minimum in (0, 11)
     )
     for task, variance in (("level", 0.01), ("trend", 24.01)):
-        noise = flatten_terms(noisy[task]["head"]) - flatten_terms(exact[task]["head"])
+        noise = flatten_statistics(noisy[task]["head"]) - flatten_statistics(exact[task]["head"])
         assert noise.std() == pytest.approx(NOISE_SCALE * variance**0.5, rel=0.2)
     assert noisy["trend"]["excess_noise_variance"] == 24

@@ -9,7 +9,7 @@ import numpy as np
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.errors import RequestError, RoundRefusedError
 from mtfed.site.rounds.training import DeclineError
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates import encoding as updates
 
 FACTOR = 1000
@@ -20,12 +20,12 @@ def scale_result(part, _site_id, result):
     """`part` is "encoder", "gradient", "training_delta", "deltas", "all" or "garbage"."""
     for terms in result.tasks.values() if len(result.coefficients) else ():
         if part == "garbage":
-            flatten_terms(terms)[:] = _generator.normal(0, FACTOR, len(flatten_terms(terms)))
+            flatten_statistics(terms)[:] = _generator.normal(0, FACTOR, len(flatten_statistics(terms)))
         for values in {
             "gradient": [terms["head"]["gradient"], terms["training_delta"]],
             "training_delta": [terms["training_delta"]],
-            "deltas": [flatten_terms(terms["head"]), terms["training_delta"]],
-            "all": [flatten_terms(terms)],
+            "deltas": [flatten_statistics(terms["head"]), terms["training_delta"]],
+            "all": [flatten_statistics(terms)],
         }.get(part, []):
             values *= FACTOR
     factor = np.float32(1 if part in ("gradient", "training_delta") else FACTOR)

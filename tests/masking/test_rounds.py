@@ -17,7 +17,7 @@ from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
@@ -186,10 +186,10 @@ def test_sites_with_a_privacy_budget_take_part_and_state_no_class_count(epsilon,
 def test_the_standard_errors_of_an_unmasked_round_count_no_shared_noise(tmp_path):
     federation = create_federation(tmp_path, create_sites([12] * 3))
     federation.run_round()
-    total = create_terms(federation.definition.layout.head_size)
+    total = create_statistics(federation.definition.layout.head_size)
 
     def add_terms(_site_id, result):
-        flatten_terms(total)[:] += flatten_terms(result.tasks["days"])
+        flatten_statistics(total)[:] += flatten_statistics(result.tasks["days"])
         return result
 
     summary = federation.run_round(transform_result=add_terms).heads["days"].parent_validation

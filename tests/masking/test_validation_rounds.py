@@ -10,7 +10,7 @@ from mtfed.learning.metrics import summarize_validation
 from mtfed.model.training.validation import NOISE_SCALES, add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -50,7 +50,7 @@ def test_sites_report_once_on_a_model_and_a_shift_still_starts_a_cycle(federatio
     assert summary.site_count == 6 and 0.65 < summary.auroc < 0.85
     for absent_sites in ((), ("site-2",), ()):
         terms = collect_terms(federation, federation.open_round())
-        assert not any(flatten_terms(values).any() for values in terms.values())
+        assert not any(flatten_statistics(values).any() for values in terms.values())
         assert federation.run_round(absent_sites=absent_sites).heads["common"].parent_validation == summary
 
     labels = sites["site-0"].validation.labels["common"]
@@ -83,10 +83,10 @@ def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(
     task = replace(TASKS["days"], quorum=1)
     federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(24), tasks={"days": task})
     federation.run_round()
-    total = create_terms(federation.definition.layout.head_size)
+    total = create_statistics(federation.definition.layout.head_size)
 
     def add_terms(_site_id, result):
-        flatten_terms(total)[:] += flatten_terms(result.tasks["days"])
+        flatten_statistics(total)[:] += flatten_statistics(result.tasks["days"])
         return result
 
     stated_error = (

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.tasks.statistics import flatten_terms
+from mtfed.tasks.statistics import flatten_statistics
 from tests.model.training_setup import (
     create_directive,
     create_round,
@@ -34,7 +34,7 @@ def train_round(tmp_path):
 
 def list_parts(result):
     terms = result.tasks["level"]
-    return [result.coefficients, flatten_terms(terms["head"]), terms["training_delta"]]
+    return [result.coefficients, flatten_statistics(terms["head"]), terms["training_delta"]]
 
 
 def test_a_negligible_change_of_one_value_redraws_the_noise_of_each_part(train_round):

@@ -13,7 +13,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.tasks.statistics import NOISE_SCALE, compute_noise_scale, flatten_terms
+from mtfed.tasks.statistics import NOISE_SCALE, compute_noise_scale, flatten_statistics
 from tests.model.training_setup import TASKS, create_dataset, define_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -60,7 +60,7 @@ def test_a_validation_round_spends_nothing_and_sends_zeros(tmp_path):
 
     for code in (None, None, plan.code):  # The last one would be declined without a budget.
         federation.create_payload(replace(plan, code=code), "site-0", transform_result=record_result)
-    assert [flatten_terms(result.tasks["level"]).any() for result in results] == [False, False, True]
+    assert [flatten_statistics(result.tasks["level"]).any() for result in results] == [False, False, True]
 
 
 @pytest.mark.parametrize("epsilon", [1, 50])
@@ -73,7 +73,9 @@ def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon, 
         plan = replace(plan, budget_only_tasks=())
 
     def record_gradients(site_id, result):
-        gradients.append(np.concatenate([flatten_terms(terms["head"]) for terms in result.tasks.values()]))
+        gradients.append(
+            np.concatenate([flatten_statistics(terms["head"]) for terms in result.tasks.values()])
+        )
         scales.extend(map(compute_noise_scale, result.tasks.values()))
         return result
 
@@ -90,7 +92,7 @@ def test_a_budget_leaves_only_a_share_of_noise_in_the_cross_validation_sums(tmp_
     plan, sums = federation.open_round(), []
 
     def record_sums(site_id, result):
-        sums.extend(flatten_terms(terms["cross_validation"]) for terms in result.tasks.values())
+        sums.extend(flatten_statistics(terms["cross_validation"]) for terms in result.tasks.values())
         return result
 
     plan = replace(plan, masking=None, noise_site_counts=dict.fromkeys(TASKS, 1))

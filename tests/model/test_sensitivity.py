@@ -9,7 +9,7 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskState
-from mtfed.tasks.statistics import NOISE_SCALE, SUBJECT_BOUND, flatten_terms
+from mtfed.tasks.statistics import NOISE_SCALE, SUBJECT_BOUND, flatten_statistics
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -48,7 +48,7 @@ def compute_terms(tmp_path):
 
 def test_averaging_rounds_and_restarts_leaves_noise_in_the_cross_validation_sums(compute_terms):
     def compute_sums(dataset, **options):
-        return flatten_terms(compute_terms(dataset, "level", **options)["cross_validation"])
+        return flatten_statistics(compute_terms(dataset, "level", **options)["cross_validation"])
 
     errors = []
     for seed in range(30):

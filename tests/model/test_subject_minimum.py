@@ -12,7 +12,7 @@ from mtfed.model.training.sampling import RowSampler
 from mtfed.model.training.targets import compute_targets
 from mtfed.site.configuration import Policy
 from mtfed.site.rounds.admission import admit_tasks
-from mtfed.tasks.statistics import NOISE_SCALE, flatten_terms
+from mtfed.tasks.statistics import NOISE_SCALE, flatten_statistics
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -167,7 +167,9 @@ def test_the_sites_shares_of_a_heads_noise_add_up_to_the_noise_scale(tmp_path, s
         train_round(trainer, model, noise_site_counts=dict.fromkeys(TASKS, count)).tasks
         for count in (site_count, 10**12)
     )
-    noise = [flatten_terms(noisy[task]["head"]) - flatten_terms(exact[task]["head"]) for task in TASKS]
+    noise = [
+        flatten_statistics(noisy[task]["head"]) - flatten_statistics(exact[task]["head"]) for task in TASKS
+    ]
     assert np.std(noise) * site_count**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
 
 
@@ -175,7 +177,7 @@ def test_the_cross_validation_sums_have_the_noise_of_a_head_in_every_round(tmp_p
     definition, model = define_federation(tmp_path)
     trainer = create_trainer(definition, minimum_subject_count=11)
     results = [train_round(trainer, model, round_number=number) for number in range(1, 13)]
-    sums = [[flatten_terms(item.tasks[task]["cross_validation"]) for task in TASKS] for item in results]
+    sums = [[flatten_statistics(item.tasks[task]["cross_validation"]) for task in TASKS] for item in results]
     np.testing.assert_allclose(np.sqrt(np.var(sums, axis=0, ddof=1).mean(0)), NOISE_SCALE, rtol=0.3)
 
 

@@ -16,7 +16,7 @@ from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, RowSampler
 from mtfed.protocol.learning import TaskState
-from mtfed.tasks.statistics import BIAS_INPUT, SUBJECT_BOUND, flatten_terms
+from mtfed.tasks.statistics import BIAS_INPUT, SUBJECT_BOUND, flatten_statistics
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -42,7 +42,7 @@ def replace_labels(dataset, **labels):
 
 
 def concatenate_values(result):
-    return np.concatenate([result.coefficients, *map(flatten_terms, result.tasks.values())])
+    return np.concatenate([result.coefficients, *map(flatten_statistics, result.tasks.values())])
 
 
 def test_builtin_encoders_have_their_stated_sizes():
@@ -98,7 +98,7 @@ def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_the_reports(tr
     )
     assert weighted.coefficients.any()
     assert not unweighted.coefficients.any()
-    expected, actual = (flatten_terms(result.tasks["level"]) for result in (weighted, unweighted))
+    expected, actual = (flatten_statistics(result.tasks["level"]) for result in (weighted, unweighted))
     np.testing.assert_allclose(actual, expected, atol=0.01)
 
 
@@ -113,7 +113,7 @@ def test_the_reported_squared_error_is_the_sum_over_the_tasks_subjects(trained):
 def test_a_heads_terms_are_those_of_the_encoder_of_the_version_that_it_joins(trained):
     definition, trainer, model = trained
     actual, expected, unexpected = (
-        flatten_terms(train_round(trainer, base).tasks["days"]["head"])
+        flatten_statistics(train_round(trainer, base).tasks["days"]["head"])
         for base in (
             model,
             Model(compute_training_encoder(definition.layout, model), model.heads, model.training_heads),
@@ -128,7 +128,7 @@ def test_a_validation_round_has_only_the_validation_sums_of_a_training_round(tra
     result = trainer.train_round(create_round(model, create_directive(), subspace=None))
     assert (result.coefficients.size, result.step_scales) == (0, ())
     for name, terms in train_round(trainer, model).tasks.items():
-        assert np.array_equal(flatten_terms(result.tasks[name]), flatten_terms(terms["validation"]))
+        assert np.array_equal(flatten_statistics(result.tasks[name]), flatten_statistics(terms["validation"]))
 
 
 def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
@@ -172,7 +172,7 @@ def test_a_subject_with_300_rows_has_a_bounded_part_of_a_heads_terms(trained):
     for terms in result.tasks.values():
         gradient = np.append(terms["head"]["gradient"], terms["head"]["omitted_error"])
         assert np.linalg.norm(gradient) == pytest.approx(math.hypot(1, BIAS_INPUT))
-        assert np.linalg.norm(flatten_terms(terms["head"])) <= SUBJECT_BOUND * (1 + 1e-6)
+        assert np.linalg.norm(flatten_statistics(terms["head"])) <= SUBJECT_BOUND * (1 + 1e-6)
 
 
 def test_an_expired_deadline_leaves_one_step_and_the_heads_whole_terms(trained):
@@ -188,7 +188,7 @@ def test_an_expired_deadline_leaves_one_step_and_the_heads_whole_terms(trained):
         batch_counts.append(len(calls))
     assert batch_counts[1] - batch_counts[0] == 9
     assert 0 < np.linalg.norm(results[0].coefficients) < np.linalg.norm(results[1].coefficients)
-    assert np.array_equal(*(flatten_terms(result.tasks["level"]["head"]) for result in results))
+    assert np.array_equal(*(flatten_statistics(result.tasks["level"]["head"]) for result in results))
 
 
 def fill_labels(dataset, value):
@@ -254,7 +254,7 @@ def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
     result = train_round(create_trainer(definition, reports_metrics=False), model)
     expected = train_round(trainer, model)
     for terms in expected.tasks.values():
-        flatten_terms(terms["validation"])[:] = 0
+        flatten_statistics(terms["validation"])[:] = 0
     assert np.array_equal(concatenate_values(result), concatenate_values(expected))
 
 

@@ -21,8 +21,8 @@ from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, LedgerFile, PrivacyLedger
-from mtfed.tasks.statistics import flatten_terms
-from mtfed.updates.segments import decode_terms
+from mtfed.tasks.statistics import flatten_statistics
+from mtfed.updates.segments import decode_statistics
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates
@@ -107,8 +107,8 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     assert sum(bool(update.step_scales) for update in updates) == 2  # A validation round spends nothing.
     for update, task in itertools.product(updates, TASKS):
         residues = np.frombuffer(update.segments[task], FIXED_POINT_TYPE)
-        terms = decode_terms(residues, EMBEDDING_SIZE + 1 if update.step_scales else None)
-        assert not flatten_terms(terms["validation"]).any()
+        terms = decode_statistics(residues, EMBEDDING_SIZE + 1 if update.step_scales else None)
+        assert not flatten_statistics(terms["validation"]).any()
     assert not (await get_budget_status(site)).has_uncovered_releases
 
 

@@ -18,7 +18,7 @@ from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import Policy
 from mtfed.site.state import SiteState
-from mtfed.updates.segments import decode_terms
+from mtfed.updates.segments import decode_statistics
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import decode_piece, wait_until, write_dataset
 from tests.site.test_privacy import list_sent_updates, set_policy
@@ -28,7 +28,9 @@ from tests.site.test_privacy_budget import BUDGET, SPENT_TASKS, run_until_versio
 def extract_noise(update, site):
     """A matrix of curvatures is symmetric, so it differs from its transpose only by noise."""
     residues = np.frombuffer(update.segments["sepsis"], "<u8")
-    curvatures = decode_terms(residues, site.read_definition().layout.head_size)["head"]["probe_curvatures"]
+    curvatures = decode_statistics(residues, site.read_definition().layout.head_size)["head"][
+        "probe_curvatures"
+    ]
     return curvatures - curvatures.T
 
 

@@ -5,7 +5,7 @@ import numpy as np
 from mtfed.learning.metrics import summarize_validation
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
-from mtfed.tasks.statistics import create_terms, flatten_terms
+from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
 BINARY = TaskSettings(type="binary")
 REGRESSION = TaskSettings(type="regression", mean=10, std=2)
@@ -34,8 +34,8 @@ def create_reports(task, sites, *, seed=None):
 
 def summarize_reports(task, reports):
     """Return the metrics that the coordinator computes from the sum of `reports`."""
-    total = create_terms(None)
+    total = create_statistics(None)
     for report in reports:
-        add_validation_terms(terms := create_terms(None), report, "", None)
-        flatten_terms(total)[:] += flatten_terms(terms)
+        add_validation_terms(terms := create_statistics(None), report, "", None)
+        flatten_statistics(total)[:] += flatten_statistics(terms)
     return summarize_validation(task, total, coverage=1.0)

@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 from mtfed.learning.counts import list_subject_counts
 from mtfed.protocol.learning import CrossValidation, TaskState
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.tasks.statistics import Terms, compute_noise_scale, flatten_terms
+from mtfed.tasks.statistics import TaskStatistics, compute_noise_scale, flatten_statistics
 
 FOLD_COUNT = 4
 SUBJECT_COUNT_RANGE = (2 * FOLD_COUNT, 4096)
@@ -34,7 +34,13 @@ _NONLINEAR_EVIDENCE_GAIN = 6
 
 
 def update_cross_validation(
-    plan: RoundPlan, task: str, state: TaskState, terms: Terms, *, delivered_fraction: float, code_count: int
+    plan: RoundPlan,
+    task: str,
+    state: TaskState,
+    terms: TaskStatistics,
+    *,
+    delivered_fraction: float,
+    code_count: int,
 ) -> CrossValidation | UnsetType:
     """Return the `cross_validation` of `state`, which is the task's state after the round of `terms`."""
     counts, (smallest, largest) = list_subject_counts(plan, task, plan.members), SUBJECT_COUNT_RANGE
@@ -45,7 +51,9 @@ def update_cross_validation(
     ]
     if not validating_counts:
         return UNSET
-    covariance, variance, changes = (flatten_terms(terms["cross_validation"]) / delivered_fraction).tolist()
+    covariance, variance, changes = (
+        flatten_statistics(terms["cross_validation"]) / delivered_fraction
+    ).tolist()
     noise_scale, cycle = compute_noise_scale(terms) / delivered_fraction, plan.learning_state.cycle
     covariance_offset, _, change_offset = (factor * noise_scale for factor in OFFSET_FACTORS)
     change_error = math.sqrt(noise_scale * noise_scale + change_offset * change_offset)

@@ -39,7 +39,7 @@ from mtfed.tasks.statistics import (
     OMITTED_INPUT,
     PROBE_COUNT,
     Doubles,
-    Terms,
+    TaskStatistics,
     compute_noise_scale,
 )
 
@@ -131,7 +131,11 @@ def create_probes(head: Vector | Doubles, training_head: Vector, state: TaskStat
 
 
 def update_heads(
-    layout: Layout, plan: RoundPlan, parent: Model, sums: Mapping[str, Terms], delivered: Mapping[str, float]
+    layout: Layout,
+    plan: RoundPlan,
+    parent: Model,
+    sums: Mapping[str, TaskStatistics],
+    delivered: Mapping[str, float],
 ) -> dict[str, FreshHead]:
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
     if is_reset_round(plan):
@@ -149,7 +153,9 @@ def update_heads(
     }
 
 
-def add_surplus_noise(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> Terms:
+def add_surplus_noise(
+    plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float
+) -> TaskStatistics:
     """Return `terms` with the `excess_noise_variance` of the sites beyond the few that share the noise."""
     site_count = sum(
         task in member.label_counts and member.noise_scope != "none" for member in plan.members.values()
@@ -165,7 +171,7 @@ def _create_cleared_head(layout: Layout) -> FreshHead:
     return FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
 
 
-def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float | None:
+def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, TaskStatistics]) -> float | None:
     """Return the posterior mean norm of the embeddings. With 100 subjects, its noise is half of it."""
     previous = plan.learning_state.embedding_norm or None
     if not sums:
@@ -180,11 +186,11 @@ def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float 
     return (previous or 1) * min(max(1 + change * variance / (variance + noise_variance), 0.25), 4)
 
 
-def _get_largest_noise_scale(sums: Mapping[str, Terms]) -> float:
+def _get_largest_noise_scale(sums: Mapping[str, TaskStatistics]) -> float:
     return max(map(compute_noise_scale, sums.values()), default=NOISE_SCALE)
 
 
-def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: Terms) -> float:
+def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: TaskStatistics) -> float:
     """Return the next `unit_factor`, at which the bound biases the gradient about as much as the noise does.
 
     A binary error is at most 1, so only a subject with several rows can exceed the bound.
@@ -205,7 +211,7 @@ def _update_head(
     plan: RoundPlan,
     parent: Model,
     task: str,
-    terms: Terms,
+    terms: TaskStatistics,
     pooled_mean: Doubles,
     delivered_fraction: float,
     *,
@@ -259,7 +265,7 @@ def _update_head(
 
 
 def _move_head(
-    plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: Terms, delivered_fraction: float
+    plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: TaskStatistics, delivered_fraction: float
 ) -> Doubles:
     """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
     settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
@@ -282,7 +288,7 @@ def _compute_step(
     task: str,
     head: Vector | Doubles,
     training_head: Vector,
-    task_terms: Terms,
+    task_terms: TaskStatistics,
     prior: Prior,
     pooled_mean: Doubles,
 ) -> tuple[Doubles, float, float]:
@@ -333,7 +339,7 @@ def _compute_step(
     return np.append(step / norm, -compute_dot(mean, step)), output_variance, covariance
 
 
-def _compute_bias_step(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> float:
+def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float) -> float:
     """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
 
     The encoder and the weights move the mean output in every round. At the head's falling rate, the bias
@@ -351,7 +357,7 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: Terms, delivered_fract
     return -delivered_fraction * gain * error
 
 
-def _estimate_bias_error(plan: RoundPlan, task: str, terms: Terms) -> tuple[float, float]:
+def _estimate_bias_error(plan: RoundPlan, task: str, terms: TaskStatistics) -> tuple[float, float]:
     """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
     settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
     squared_error, noise_scale = plan.learning_state.squared_errors.get(task), compute_noise_scale(terms)
@@ -372,7 +378,7 @@ def _estimate_bias_error(plan: RoundPlan, task: str, terms: Terms) -> tuple[floa
     return compute_dot(gains, sums), compute_dot(gains, gains) * noise_scale * noise_scale
 
 
-def _get_bias_curvature(terms: Terms) -> float:
+def _get_bias_curvature(terms: TaskStatistics) -> float:
     """Return the sum of the rows' curvatures, in curvature units, with a floor against its noise."""
     return max(float(terms["head"]["bias_curvatures"][-1]), 2 * compute_noise_scale(terms)) / BIAS_INPUT
 

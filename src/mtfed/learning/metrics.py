@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, ValidationSummary
-from mtfed.tasks.statistics import COUNT_NAMES, Terms
+from mtfed.tasks.statistics import COUNT_NAMES, TaskStatistics
 
 _MINIMUM_DENOMINATOR = 1e-6
 _MAXIMUM_METRIC = 1e30
@@ -26,7 +26,7 @@ _SHARED_NOISE_SITE_COUNT = 4
 
 def summarize_validation(
     task: TaskSettings,
-    terms: Terms,
+    terms: TaskStatistics,
     *,
     coverage: float,
     is_masked: bool = False,

@@ -8,7 +8,7 @@ import math
 import numpy as np
 
 from mtfed.learning.linear_algebra import compute_dot
-from mtfed.tasks.statistics import BIAS_INPUT, Doubles, Terms, compute_noise_scale
+from mtfed.tasks.statistics import BIAS_INPUT, Doubles, TaskStatistics, compute_noise_scale
 
 _MAXIMUM_DRIFT = 3.0
 """In logits or standardized labels. The noise of 180 sites with 10 subjects each causes up to 2.8."""
@@ -32,7 +32,9 @@ def compute_excess_drift(training_head: Doubles, head: Doubles, mean_embedding: 
     return output - min(max(output, min(limit, 0) - _MAXIMUM_DRIFT), max(limit, 0) + _MAXIMUM_DRIFT)
 
 
-def compute_excess_scale(head: Doubles, terms: Terms, *, embedding_norm: float, gain: float) -> float:
+def compute_excess_scale(
+    head: Doubles, terms: TaskStatistics, *, embedding_norm: float, gain: float
+) -> float:
     """Return a fraction of a binary `head` whose removal cannot overshoot, or 0 unless it is saturated.
 
     `gain` is at least the factor from a subject's mean gradient to its part of `terms`. The sites overstate

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from mtfed.learning.metrics import summarize_validation
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation, ValidationScope
-from mtfed.tasks.statistics import Terms
+from mtfed.tasks.statistics import TaskStatistics
 
 _SHIFT_FRACTION = 0.02
 """A check's threshold is this fraction of the reported loss, plus two standard errors."""
@@ -29,7 +29,7 @@ def select_validation_scope(plan: RoundPlan, task: str) -> ValidationScope:
 
 def advance_validations(
     plan: RoundPlan,
-    sums: Mapping[str, Terms],
+    sums: Mapping[str, TaskStatistics],
     task_sites: Mapping[str, Iterable[str]],
     member_counts: Mapping[str, Mapping[str, int]],
 ) -> dict[str, TaskValidation]:
@@ -78,7 +78,7 @@ def advance_validations(
     return states
 
 
-def _count_reported_subjects(terms: Terms, subject_counts: Mapping[str, int]) -> float:
+def _count_reported_subjects(terms: TaskStatistics, subject_counts: Mapping[str, int]) -> float:
     """Return the sum of `subject_counts` over the sites that reported."""
     sums, delivered_count = terms["validation"], sum(subject_counts.values())
     if round(float(sums["site_count"])) >= len(subject_counts):

@@ -4,12 +4,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from mtfed.codec import Vector
-from mtfed.tasks.statistics import Terms
+from mtfed.tasks.statistics import TaskStatistics
 
 
 @dataclass(frozen=True, kw_only=True)
 class RoundSums:
-    tasks: Mapping[str, Terms]
+    tasks: Mapping[str, TaskStatistics]
     """The tasks that have their quorum and their class minimum."""
     mean_delta: Vector
     """The weighted mean of the sites' coefficients. It is empty in a validation round."""

@@ -1,6 +1,6 @@
 """What a site contributes to each task's sum. Every field adds across sites.
 
-A task's *terms* are a NumPy record of float64 fields. `flatten_terms` gives them as the vector that is
+`TaskStatistics` are a NumPy record of float64 fields. `flatten_statistics` gives them as the vector that is
 encoded, masked and summed.
 """
 
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from mtfed.protocol.validation import SUM_NAMES
 
-Terms = NDArray[np.void]
+TaskStatistics = NDArray[np.void]
 Doubles = NDArray[np.float64]
 
 PROBE_COUNT = 4
@@ -50,7 +50,7 @@ their sign changes over time. A subject's own term in each is within ±1."""
 
 
 @functools.cache
-def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
+def get_statistics_dtype(head_size: int | None) -> np.dtype[np.void]:
     """Return the record type of a training round or, without `head_size`, of a validation round."""
     fields: list[Any] = [
         ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, *_CHANGE_NAMES)])
@@ -76,11 +76,11 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
     return np.dtype(fields)
 
 
-def create_terms(head_size: int | None) -> Terms:
-    return np.zeros((), get_terms_type(head_size))
+def create_statistics(head_size: int | None) -> TaskStatistics:
+    return np.zeros((), get_statistics_dtype(head_size))
 
 
-def compute_noise_scale(terms: Terms) -> float:
+def compute_noise_scale(terms: TaskStatistics) -> float:
     """Return the standard deviation of the noise in each value of the `head` field of a task's sum."""
     return NOISE_SCALE * math.sqrt(1 + max(float(terms["excess_noise_variance"]), 0))
 
@@ -90,16 +90,16 @@ def compute_squared_error_bound(error_limit: float) -> float:
     return max(error_limit * error_limit, SUBJECT_BOUND)
 
 
-def flatten_terms(terms: Terms) -> Doubles:
+def flatten_statistics(terms: TaskStatistics) -> Doubles:
     """Return a writable view of all values of `terms`, or of one of its nested records."""
     return terms.reshape(1).view(np.float64)
 
 
-def parse_terms(values: Doubles, head_size: int | None) -> Terms:
-    return values.view(get_terms_type(head_size)).reshape(())
+def parse_statistics(values: Doubles, head_size: int | None) -> TaskStatistics:
+    return values.view(get_statistics_dtype(head_size)).reshape(())
 
 
-def describe_scalars(terms: Terms) -> dict[str, object]:
+def describe_scalars(terms: TaskStatistics) -> dict[str, object]:
     """Return the scalar fields of `terms` by name, with a dictionary for each nested record."""
     fields = {name: terms[name] for name in terms.dtype.names or ()}
     return {

@@ -35,10 +35,10 @@ from mtfed.protocol.masking import (
     RangeProof,
 )
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
-from mtfed.tasks.statistics import Doubles, Terms, flatten_terms
+from mtfed.tasks.statistics import Doubles, TaskStatistics, flatten_statistics
 from mtfed.updates.assignments import get_member
 from mtfed.updates.limits import RANGE_FACTOR, compute_bound_exponent
-from mtfed.updates.segments import Segments, encode_terms, get_segment_formats
+from mtfed.updates.segments import Segments, encode_statistics, get_segment_formats
 
 _OVERHEAD_SIZE = 4096
 """A bound on the names, keys, scalars, envelopes and range proof of an update, and of each of its tasks."""
@@ -49,7 +49,7 @@ _NO_CLASS_MINIMUM = ClassCounts()
 class TrainingResult:
     """An update before its encoding. A validation round has no `coefficients` and no `step_scales`."""
 
-    tasks: Mapping[str, Terms]
+    tasks: Mapping[str, TaskStatistics]
     coefficients: Vector
     """The encoder's delta in the round's subspace."""
     step_scales: tuple[float, ...]
@@ -80,8 +80,8 @@ def _scale_coefficients(
     return np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
 
 
-def _flatten_finite_terms(task: str, terms: Terms) -> Doubles:
-    if not np.isfinite(values := flatten_terms(terms)).all():
+def _flatten_finite_terms(task: str, terms: TaskStatistics) -> Doubles:
+    if not np.isfinite(values := flatten_statistics(terms)).all():
         raise FormatError(f"the terms of task {task} have a non-finite value")
     return values
 
@@ -115,7 +115,7 @@ def encode_segments(
             generator=generator,
         )
     for task, terms in result.tasks.items():
-        segments[task] = encode_terms(_flatten_finite_terms(task, terms))
+        segments[task] = encode_statistics(_flatten_finite_terms(task, terms))
     return {name: append_checksum(residues) for name, residues in segments.items()}
 
 

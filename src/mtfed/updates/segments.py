@@ -20,7 +20,7 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import UplinkCode
-from mtfed.tasks.statistics import Doubles, Terms, get_terms_type, parse_terms
+from mtfed.tasks.statistics import Doubles, TaskStatistics, get_statistics_dtype, parse_statistics
 
 Segments = dict[str, Residues]
 
@@ -62,15 +62,15 @@ def get_segment_formats(
     )
 
 
-def encode_terms(values: Doubles) -> Residues:
+def encode_statistics(values: Doubles) -> Residues:
     """Return the segment of a task's flattened terms, without its checksum."""
     return encode_fixed_point(np.pad(values, (0, len(values) % 2)))
 
 
-def decode_terms(residues: Residues, head_size: int | None) -> Terms:
+def decode_statistics(residues: Residues, head_size: int | None) -> TaskStatistics:
     """Return the terms at the start of a task's segment."""
-    return parse_terms(decode_fixed_point(residues[: _count_terms(head_size)]), head_size)
+    return parse_statistics(decode_fixed_point(residues[: _count_terms(head_size)]), head_size)
 
 
 def _count_terms(head_size: int | None) -> int:
-    return get_terms_type(head_size).itemsize // FIXED_POINT_TYPE.itemsize
+    return get_statistics_dtype(head_size).itemsize // FIXED_POINT_TYPE.itemsize

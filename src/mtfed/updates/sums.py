@@ -25,12 +25,12 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
-from mtfed.tasks.statistics import Terms
+from mtfed.tasks.statistics import TaskStatistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import compute_ranges, parse_segments
 from mtfed.updates.limits import RANGE_FACTOR, compute_exponent_limit
 from mtfed.updates.ranges import check_range, compute_next_rms, keep_untrained_rms
-from mtfed.updates.segments import Segments, decode_terms, get_segment_formats
+from mtfed.updates.segments import Segments, decode_statistics, get_segment_formats
 
 ReadPayload = Callable[[Receipt], Buffer]
 
@@ -123,11 +123,11 @@ class UpdateSum:
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
         return residues[:-CHECKSUM_LENGTH]
 
-    def _decode_terms(self, task: str, residues: Residues) -> Terms:
+    def _decode_terms(self, task: str, residues: Residues) -> TaskStatistics:
         head_size = self._layout.head_size if self.plan.code else None
         if not is_within_bound(residues, self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
-        return decode_terms(residues, head_size)
+        return decode_statistics(residues, head_size)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:

@@ -23,8 +23,8 @@ from mtfed.tasks.statistics import (
     NORM_FACTOR,
     OMITTED_INPUT,
     SUBJECT_BOUND,
-    Terms,
-    flatten_terms,
+    TaskStatistics,
+    flatten_statistics,
 )
 
 _SHARED_CURVATURE_FRACTION = 0.4
@@ -55,11 +55,11 @@ class HeadRows:
 
 
 def add_head_terms(
-    terms: Terms, task: str, base: Model, directive: TrainingDirective, rows: HeadRows
+    terms: TaskStatistics, task: str, base: Model, directive: TrainingDirective, rows: HeadRows
 ) -> None:
     """Put the sample's `head` and `clipped_sum` into the task's `terms`, without noise."""
     subject_terms, clipped_terms = compute_subject_terms(task, base, directive, rows)
-    flatten_terms(terms["head"])[:] = subject_terms.sum(0).numpy()
+    flatten_statistics(terms["head"])[:] = subject_terms.sum(0).numpy()
     terms["clipped_sum"] = float(clipped_terms.sum())
 
 

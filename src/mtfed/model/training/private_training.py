@@ -38,10 +38,10 @@ from mtfed.tasks.statistics import (
     NORM_FACTOR,
     SUBJECT_BOUND,
     Doubles,
-    Terms,
+    TaskStatistics,
     compute_squared_error_bound,
-    create_terms,
-    flatten_terms,
+    create_statistics,
+    flatten_statistics,
 )
 from mtfed.updates.encoding import TrainingResult
 
@@ -107,7 +107,7 @@ class PrivateTrainer:
         """Spend one round of the budget, unless the round only validates or repeats an unread one."""
         encoder, directive, names = self._encoder, inputs.directive, list(inputs.directive.loss_weights)
         if inputs.subspace is None:
-            tasks = {name: create_terms(None) for name in names}
+            tasks = {name: create_statistics(None) for name in names}
             return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         key = derive_key(self._secret_seed, "private training", str(inputs.round_number))
         loss_weights = torch.tensor(list(directive.loss_weights.values()))
@@ -244,7 +244,7 @@ class PrivateTrainer:
         key: bytes,
         *,
         gain: float,
-    ) -> Terms:
+    ) -> TaskStatistics:
         """Weigh a task's released `sums`, so that they count like as many exact subjects as are as precise.
 
         The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
@@ -262,7 +262,7 @@ class PrivateTrainer:
         missing_scale = math.sqrt(max(share**2 - (factor * noise_scale) ** 2, 0))
         sums = factor * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
 
-        terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
+        terms, state = create_statistics(self._encoder.layout.head_size), directive.get_task_state(name)
         terms["subject_count"] = weight * count
         clipped_sum, row_sum, squared_error_sum = sums[-_SCALAR_COUNT:]
         # A sum that could be only noise leaves the row ratio to the other sites.
@@ -286,9 +286,9 @@ class PrivateTrainer:
         terms["squared_error_sum"] = unit * (
             squared_error_sum + share * math.sqrt(max(ratio**2 - 1, 0)) * draw
         )
-        flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
+        flatten_statistics(terms["head"])[:] = sums[:-_SCALAR_COUNT]
         # The budget pays for no cross-validation, but the other sites count on this share of its noise.
-        noise = flatten_terms(terms["cross_validation"])
+        noise = flatten_statistics(terms["cross_validation"])
         noise[:] = share * draw_normal_vector(derive_key(key, "cross-validation", name), len(noise))
         site_count = directive.noise_site_counts[name]
         noise += draw_offsets(derive_key(self._secret_seed, "offset", name, str(site_count)), site_count)
@@ -304,8 +304,8 @@ class PrivateTrainer:
 
     def _estimate_growth(self, sums: Doubles, count: float, noise_scale: float) -> float:
         """Return how far the released `sums` exceed those of `count` subjects. Noise can hide a growth."""
-        head = create_terms(self._encoder.layout.head_size)["head"]
-        flatten_terms(head)[:] = sums[:-_SCALAR_COUNT]
+        head = create_statistics(self._encoder.layout.head_size)["head"]
+        flatten_statistics(head)[:] = sums[:-_SCALAR_COUNT]
         norm_sum = float(head["norm_sum"]) - _NOISE_MARGIN * noise_scale
         noise_norm = (math.sqrt(len(head["gradient"])) + _NOISE_MARGIN) * noise_scale
         gradient_norm = float(np.linalg.norm(head["gradient"])) - noise_norm
@@ -351,7 +351,7 @@ def _sum_head_terms(
 ) -> Tensor:
     """Return `sum_clipped_terms` of each task's head terms and scalars."""
     squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
-    size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
+    size = len(flatten_statistics(create_statistics(public.heads.shape[1])["head"]))
     terms = torch.zeros(
         subject_indexes.max(initial=-1) + 1, len(public.heads), size + _SCALAR_COUNT, dtype=torch.float64
     )

@@ -47,10 +47,10 @@ from mtfed.tasks.statistics import (
     NOISE_SCALE,
     SUBJECT_BOUND,
     Doubles,
-    Terms,
+    TaskStatistics,
     compute_squared_error_bound,
-    create_terms,
-    flatten_terms,
+    create_statistics,
+    flatten_statistics,
 )
 from mtfed.updates.encoding import TrainingResult
 
@@ -162,7 +162,7 @@ class LocalTrainer:
         """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
         encoder, subspace = self._encoder, inputs.subspace
         head_size = None if subspace is None else encoder.layout.head_size
-        tasks = {name: create_terms(head_size) for name in inputs.directive.loss_weights}
+        tasks = {name: create_statistics(head_size) for name in inputs.directive.loss_weights}
         result = TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
         generator = np.random.default_rng(int.from_bytes(key))
@@ -178,7 +178,7 @@ class LocalTrainer:
             if subspace is None:
                 return result
             for name, terms in tasks.items():
-                flatten_terms(terms["cross_validation"])[:] = self._cross_validate_task(inputs, name)
+                flatten_statistics(terms["cross_validation"])[:] = self._cross_validate_task(inputs, name)
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
             limits = self._row_budget.select_limits(
                 inputs.target_time - time.monotonic(),
@@ -255,7 +255,9 @@ class LocalTrainer:
     def _get_class_minimum(self, inputs: LocalRound) -> int:
         return 0 if inputs.is_masked else self._minimum_subject_count
 
-    def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms], key: bytes) -> None:
+    def _add_validation_terms(
+        self, inputs: LocalRound, tasks: Mapping[str, TaskStatistics], key: bytes
+    ) -> None:
         unreportable_tasks = find_unreportable_tasks(self._dataset.training, inputs.directive.tasks)
         reports = validate_model(
             self._encoder,
@@ -353,7 +355,7 @@ class LocalTrainer:
         rows: HeadRows,
         task: LocalTask,
         trained_head: Tensor,
-        terms: Terms,
+        terms: TaskStatistics,
     ) -> None:
         layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
         subject_count = self._sampler.subject_counts[name]
@@ -449,13 +451,13 @@ def _propagate_gradient(outputs: Tensor, gradient: Tensor) -> None:
     torch.autograd.backward((outputs * gradient.to(outputs.device)).sum())
 
 
-def _list_sampled_values(terms: Terms) -> list[Doubles]:
+def _list_sampled_values(terms: TaskStatistics) -> list[Doubles]:
     """Return views of the fields that are sums over the head sample."""
-    return [flatten_terms(terms[name]) for name in ("head", "squared_error_sum", "clipped_sum")]
+    return [flatten_statistics(terms[name]) for name in ("head", "squared_error_sum", "clipped_sum")]
 
 
 def _add_noise(
-    terms: Terms,
+    terms: TaskStatistics,
     derive_noise_key: Callable[[bytes], bytes],
     *,
     training_influence: float,
@@ -477,11 +479,11 @@ def _add_noise(
     for values in _list_sampled_values(head_scales):
         values[:] = NOISE_SCALE * compute_share(head_factor)
     head_scales["squared_error_sum"] *= squared_error_bound / SUBJECT_BOUND
-    flatten_terms(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_share(1)
+    flatten_statistics(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_share(1)
     training_scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
     terms["excess_noise_variance"] = head_factor**2 - 1
-    values = flatten_terms(terms)
+    values = flatten_statistics(terms)
     # Only the second part depends on the other tasks, so each has its own key.
-    for scales in map(flatten_terms, (head_scales, training_scales)):
+    for scales in map(flatten_statistics, (head_scales, training_scales)):
         key = derive_noise_key(values[scales != 0].tobytes() + scales.tobytes())
         values += scales * draw_normal_vector(key, len(values))

@@ -17,7 +17,7 @@ from mtfed.model.training.sampling import Rows, compute_row_weights
 from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
-from mtfed.tasks.statistics import Terms
+from mtfed.tasks.statistics import TaskStatistics
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """A task with more rows has an equal number of each subject's, and at least one."""
@@ -122,7 +122,7 @@ def create_validation_report(
 
 
 def add_validation_terms(
-    terms: Terms,
+    terms: TaskStatistics,
     report: ValidationReport,
     model_hash: str,
     baseline: Baseline | None,
@@ -147,7 +147,7 @@ def add_validation_terms(
 
 
 def add_shared_noise(
-    terms: Terms, task: TaskSettings, scope: ValidationScope, *, key: bytes, site_count: int
+    terms: TaskStatistics, task: TaskSettings, scope: ValidationScope, *, key: bytes, site_count: int
 ) -> None:
     """Add a site's share of the round's noise, so that the sum of `site_count` sites has all of it.
 

@@ -18,7 +18,7 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Assignment
-from mtfed.tasks.statistics import NORM_FACTOR, SUBJECT_BOUND, Doubles, Terms, flatten_terms
+from mtfed.tasks.statistics import NORM_FACTOR, SUBJECT_BOUND, Doubles, TaskStatistics, flatten_statistics
 from mtfed.updates.encoding import TrainingResult, measure_residues
 from mtfed.updates.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
 
@@ -85,7 +85,7 @@ def bound_result(
     tasks, coefficients = _copy_values(result)
     for name, size in measure_residues(layout, assignment, result).items():
         if size > (limit := compute_residue_limit(assignment, name)):
-            values = coefficients if name == ENCODER_SEGMENT else flatten_terms(tasks[name])
+            values = coefficients if name == ENCODER_SEGMENT else flatten_statistics(tasks[name])
             values *= limit / size
     return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32))
 
@@ -127,7 +127,7 @@ def _repair_result(
     return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
 
 
-def _copy_values(result: TrainingResult) -> tuple[dict[str, Terms], Doubles]:
+def _copy_values(result: TrainingResult) -> tuple[dict[str, TaskStatistics], Doubles]:
     return {task: terms.copy() for task, terms in result.tasks.items()}, result.coefficients.astype(
         np.float64
     )
@@ -137,11 +137,13 @@ def _get_effective_count(assignment: Assignment, task: str, subject_count: float
     return subject_count * (1 if task in assignment.directive.squared_errors else _FIRST_ROUND_FACTOR)
 
 
-def _iterate_counts(terms: Terms, count: float, clip_factor: float) -> Iterator[_Part]:
+def _iterate_counts(terms: TaskStatistics, count: float, clip_factor: float) -> Iterator[_Part]:
     limit = clip_factor * _SAMPLING_MARGIN * (count + NOISE_SUBJECT_COUNT)
-    yield _Part(flatten_terms(terms), float(terms["subject_count"]), count, limit)
+    yield _Part(flatten_statistics(terms), float(terms["subject_count"]), count, limit)
     limit *= SUBJECT_BOUND / NORM_FACTOR
-    yield _Part(flatten_terms(terms["head"]), float(terms["head"]["norm_sum"]) / NORM_FACTOR, count, limit)
+    yield _Part(
+        flatten_statistics(terms["head"]), float(terms["head"]["norm_sum"]) / NORM_FACTOR, count, limit
+    )
 
 
 def _iterate_deltas(
