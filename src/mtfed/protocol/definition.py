@@ -12,6 +12,8 @@ from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, Po
 DEFINITION_VERSION: Final = 3
 BUILTIN_ENCODERS = ("small", "40m")
 
+FeatureKind = Literal["measurement", "score", "flag", "category", "occurrence"]
+
 
 class FeatureSpec(Struct, frozen=True, kw_only=True):
     """One row of features.csv. `mean` and `std` are None for a code without a value."""
@@ -23,6 +25,13 @@ class FeatureSpec(Struct, frozen=True, kw_only=True):
     """The unit of `mean` and `std`, if the schema states it."""
     is_optional: bool | UnsetType = UNSET
     """It is set for a code that a migration added. A site that lacks such a code still fits the schema."""
+    kind: FeatureKind | UnsetType = UNSET
+    """What a result means. Without it, the scaling and the unit decide."""
+    is_static: bool | UnsetType = UNSET
+    """Whether an event without a time is known at every prediction time, or else ignored."""
+    minimum: Finite | UnsetType = UNSET
+    maximum: Finite | UnsetType = UNSET
+    """A value outside of these limits is missing."""
 
 
 class TensorSpec(Struct, frozen=True, kw_only=True):

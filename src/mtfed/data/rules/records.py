@@ -1,0 +1,151 @@
+"""The rules by which a hospital's rows are read, and their file `metadata/rules.toml`.
+
+A proposal only withholds information or delays it, so a wrong one cannot leak. Only the user states a rule
+that makes an event known earlier than the default does.
+"""
+
+import contextlib
+import re
+import tomllib
+from datetime import datetime, timedelta, timezone, tzinfo
+from pathlib import Path
+from typing import Annotated, Literal
+from zoneinfo import ZoneInfo
+
+import msgspec
+import tomli_w
+from msgspec import Meta
+from msgspec.structs import replace
+
+from mtfed.protocol.base import Count, Struct
+from mtfed.protocol.errors import DataError
+from mtfed.storage.files import write_atomically
+
+RULES_FILE = "metadata/rules.toml"
+
+_USER_HEADER = """\
+# How mtfed reads this hospital's rows. State a rule under [stated], such as time_zone = "Asia/Shanghai".
+# A stated rule overrides the proposals, and needs no new import.
+"""
+_GENERATED_MARKER = "# mtfed rewrites the rest of this file. It keeps the values, but not the comments.\n"
+_GENERATED_KEYS = ("columns", "proposed")
+_FIXED_OFFSET = re.compile(r"([+-])([01]\d):([0-5]\d)")
+
+OffsetSeconds = Annotated[int, Meta(ge=-18 * 3600, le=18 * 3600)]
+
+
+class StatedRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What the user declares. Codes are local codes, in any spelling."""
+
+    time_zone: str | None = None
+    """The hospital's IANA zone, or a fixed offset such as +08:00. Its days bound the dates of UTC data."""
+    standard_offset_seconds: OffsetSeconds | None = None
+    """Without `time_zone`, the zone is any one with this offset in winter."""
+    times_in_utc: bool = False
+    """Whether timestamps without a zone are in UTC, and not in local time."""
+    times: Literal["calendar", "relative"] | None = None
+    """Relative times count from an origin, such as 1970-01-01, and have no dates and no placeholders."""
+    midnight: Literal["date", "time"] | None = None
+    """What 00:00 means for a code that is not in `date_codes` or `time_codes`, stated or proposed."""
+    label_midnight: Literal["date", "time"] | None = None
+    """What 00:00 UTC means in another tool's labels."""
+    date_codes: tuple[str, ...] = ()
+    time_codes: tuple[str, ...] = ()
+    static_codes: tuple[str, ...] = ()
+    """An event without a time is known at every prediction time."""
+    timed_codes: tuple[str, ...] = ()
+    """An event without a time is ignored."""
+    excluded_statuses: tuple[str, ...] = ()
+    included_statuses: tuple[str, ...] = ()
+    ignored_modifiers: tuple[str, ...] = ()
+    """The columns of MEDS's `code_modifier_columns` that do not change a code."""
+
+
+class Proposal(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What the rows of one batch showed. It applies to that batch and to later ones."""
+
+    batch: Count = 0
+    """Another tool's rows are in batch 0."""
+    time_zones: tuple[str, ...] = ()
+    """The zones that agree with the first UTC offsets. They apply to all batches."""
+    times: Literal["calendar"] | None = None
+    date_codes: tuple[str, ...] = ()
+    static_codes: tuple[str, ...] = ()
+    timed_codes: tuple[str, ...] = ()
+    measurement_codes: tuple[str, ...] = ()
+    """A word such as "positive" is not their value 1, unless the schema has a `kind`."""
+    placeholder_times: dict[str, datetime] = {}
+    """By code, a further time that stands for an unknown one."""
+    label_codes: dict[str, str] = {}
+    """The task whose labels each code repeats. Such a code is no feature, in any batch."""
+
+
+class DataRules(Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    stated: StatedRules = StatedRules()
+    columns: dict[str, str] = {}
+    """By name, the role of a source column in an import."""
+    proposed: tuple[Proposal, ...] = ()
+
+    def add_proposal(self, proposal: Proposal) -> "DataRules":
+        is_empty = proposal == Proposal(batch=proposal.batch)
+        return self if is_empty else replace(self, proposed=(*self.proposed, proposal))
+
+    def remove_batch(self, batch: int) -> "DataRules":
+        return replace(self, proposed=tuple(item for item in self.proposed if item.batch != batch))
+
+
+def parse_zone(name: str) -> tzinfo:
+    """Return the IANA zone or the fixed offset `name`, or raise `DataError`."""
+    if match := _FIXED_OFFSET.fullmatch(name):
+        return timezone(timedelta(hours=int(match[1] + match[2]), minutes=int(match[1] + match[3])))
+    try:
+        return ZoneInfo(name)
+    except (KeyError, ValueError, OSError) as error:
+        raise DataError(
+            f"time zone {name!r} must be a name such as 'America/Phoenix', or '+08:00'"
+        ) from error
+
+
+def read_rules(path: Path) -> DataRules | None:
+    """Return None if there is no file at `path`."""
+    try:
+        rules = _parse_rules(path.read_text(encoding="utf-8-sig"))
+        for name in (rules.stated.time_zone, *(name for item in rules.proposed for name in item.time_zones)):
+            if name is not None:
+                parse_zone(name)
+    except FileNotFoundError:
+        return None
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError, UnicodeError, DataError) as error:
+        raise DataError(f"cannot read {path}: {error}") from error
+    return rules
+
+
+def _parse_rules(text: str) -> DataRules:
+    return msgspec.convert(tomllib.loads(text), DataRules)
+
+
+def format_rules(rules: DataRules, previous_path: Path | None = None) -> bytes:
+    """Keep the user's part of the file at `previous_path`, with its comments, unless its values change."""
+    document = msgspec.to_builtins(rules, builtin_types=[datetime])
+    generated = {key: value for key in _GENERATED_KEYS if (value := document.pop(key))}
+    # One table for each item, because an inline array would belong to the user's last table.
+    sections = [
+        f"\n[[{key}]]\n" + tomli_w.dumps({key: item}).removeprefix(f"[{key}]\n")
+        for key, items in generated.items()
+        if isinstance(items, tuple | list)
+        for item in items
+    ]
+    tables = {key: value for key, value in generated.items() if isinstance(value, dict)}
+    suffix = _GENERATED_MARKER + tomli_w.dumps(tables) + "".join(sections)
+    with contextlib.suppress(OSError, ValueError):
+        if previous_path:
+            text = previous_path.read_text(encoding="utf-8-sig").partition(_GENERATED_MARKER)[0] + suffix
+            if _parse_rules(text) == rules:
+                return text.encode()
+    return f"{_USER_HEADER}{tomli_w.dumps(document)}\n{suffix}".encode()
+
+
+def write_rules(path: Path, rules: DataRules, previous_path: Path | None = None) -> None:
+    """`previous_path` is the file that the one at `path` will replace. The default is `path`."""
+    write_atomically(path, format_rules(rules, previous_path or path), mode=0o644)
