@@ -30,10 +30,10 @@ from mtfed.site.configuration import Policy
 from mtfed.site.rounds.training import SiteTrainer
 
 PHASES = {
-    "Pending change": "mtfed.model.training.trainer:compute_training_encoder",
-    "Validation": "mtfed.model.training.trainer:validate_model",
-    "Head embeddings": "mtfed.model.training.trainer:LocalTrainer._draw_head_rows",
-    "Local steps": "mtfed.model.training.trainer:LocalTrainer._train_encoder",
+    "Pending change": "mtfed.model.training.head_statistics:compute_training_encoder",
+    "Validation": "mtfed.model.training.validation:validate_model",
+    "Head embeddings": "mtfed.model.training.local_steps:draw_head_rows",
+    "Local steps": "mtfed.model.training.local_steps:_train_encoder",
     "Encoding": "mtfed.site.rounds.training:encode_update",
     "Apply": "mtfed.codec:apply_step",
     "Hash": "mtfed.codec:hash_model",

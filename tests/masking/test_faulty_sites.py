@@ -294,5 +294,7 @@ def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path, fac
     def create_faulty_heads(tasks, *, learning_rate, **options):
         return TrainingHeads(tasks, learning_rate=factor * learning_rate, **options)
 
-    context = functools.partial(mock.patch, "mtfed.model.training.trainer.TrainingHeads", create_faulty_heads)
+    context = functools.partial(
+        mock.patch, "mtfed.model.training.local_steps.TrainingHeads", create_faulty_heads
+    )
     assert run_faulty_round(federation, FAULTY_ID, context=context)[1] == {FAULTY_ID}

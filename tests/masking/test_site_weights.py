@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.coordinator.api.status import _describe_cycle
-from mtfed.model.training.trainer import LocalTrainer
+from mtfed.model.training import local_steps
 from mtfed.protocol.learning import AggregationSettings, CycleReason
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
@@ -86,9 +86,9 @@ def test_a_capped_weight_does_not_lower_the_noise_that_covers_the_other_sites(
 ):
     """The sum's noise is measured in events of a small site, from what each site's training uses."""
     federation, tasks = create_large_site_federation(tmp_path, count_cap_factor), []
-    create_task = LocalTrainer._create_task
+    create_task = local_steps.create_local_task
     monkeypatch.setattr(
-        LocalTrainer, "_create_task", lambda *values: tasks.append(create_task(*values)) or tasks[-1]
+        local_steps, "create_local_task", lambda *values: tasks.append(create_task(*values)) or tasks[-1]
     )
     plan, subject_weights, variance = federation.open_round(), {}, 0
     for site_id in plan.members:

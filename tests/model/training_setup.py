@@ -8,8 +8,9 @@ from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
 from mtfed.model.definition import create_definition
+from mtfed.model.training.local_round import LocalRound
 from mtfed.model.training.optimizer import compute_largest_step_sum
-from mtfed.model.training.trainer import LocalRound, LocalTrainer
+from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec, Subspace
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings

@@ -26,7 +26,9 @@ NORM_FACTOR = 0.05
 """The weight of an embedding's norm in a row's term."""
 SUBJECT_BOUND = 1.1
 """The largest norm of one subject's part of the `head` field."""
-NOISE_SCALE = 2 * SUBJECT_BOUND
+NOISE_RATIO = 2
+"""The standard deviation of a sum's noise, over the largest effect of one subject."""
+NOISE_SCALE = NOISE_RATIO * SUBJECT_BOUND
 """The standard deviation of the noise in each value of a task's summed `head` field."""
 CLIPPED_FACTOR = 0.5
 """A subject adds this multiple of its gradient's relative excess over the bound to `clipped_sum`, for an
@@ -91,8 +93,8 @@ def compute_squared_error_bound(error_limit: float) -> float:
 
 
 def flatten_statistics(terms: TaskStatistics) -> Doubles:
-    """Return a writable view of all values of `terms`, or of one of its nested records."""
-    return terms.reshape(1).view(np.float64)
+    """Return a writable view of all values of `terms`, or of one of its fields."""
+    return terms.reshape(-1).view(np.float64)
 
 
 def parse_statistics(values: Doubles, head_size: int | None) -> TaskStatistics:

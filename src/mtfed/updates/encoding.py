@@ -59,6 +59,13 @@ class TrainingResult:
     largest_noise_rms: float = math.inf
     """The same for their noise."""
     is_scaled_down: bool = False
+    is_charged: bool = False
+    """Whether it derives from a release under a privacy budget, whose cost the upload must claim."""
+
+
+def create_untrained_result(tasks: Mapping[str, TaskStatistics]) -> TrainingResult:
+    """Return the result of a round that does not train the encoder."""
+    return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
 
 
 def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:

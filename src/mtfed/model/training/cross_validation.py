@@ -16,9 +16,38 @@ from mtfed.data.dataset import Dataset
 from mtfed.learning.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, OFFSET_FACTORS, SUBJECT_COUNT_RANGE
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, RowFeatures
 from mtfed.model.metrics import compute_signed_ranks
-from mtfed.model.noise import draw_normal_vector
+from mtfed.model.noise import derive_key, draw_normal_vector
+from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, RowSampler
+from mtfed.protocol.base import encode
 from mtfed.tasks.statistics import NOISE_SCALE, Doubles
+
+
+def cross_validate_task(
+    context: RoundContext, name: str, cache: dict[str, tuple[float, float, float]]
+) -> Doubles:
+    """Return the sums with their offsets. They depend on no model, so they are computed only once."""
+    key = derive_key(context.secret_seed, "cross-validation", name)
+    if name not in cache:
+        cache[name] = compute_cross_validation_sums(
+            context.sampler,
+            context.features,
+            name,
+            generator=np.random.default_rng(int.from_bytes(key)),
+            minimum_subject_count=context.sample_minimum,
+            report_progress=context.inputs.report_progress,
+        )
+    sums, site_count = (
+        np.array(cache[name]),
+        context.directive.noise_site_counts[name],
+    )
+    if context.minimum_subject_count:
+        for index, value in enumerate(sums.tolist()):  # New events change only the covariance.
+            offset_key = context.inputs.derive_noise_key(
+                derive_key(key, "offset"), encode([value, site_count])
+            )
+            sums[index] += draw_offsets(offset_key, site_count)[index]
+    return sums
 
 
 def compute_cross_validation_sums(

@@ -8,13 +8,16 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
+from mtfed.data.labels.report_range import count_clipped_subjects, find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
+from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, compute_row_weights
 from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
+from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
 from mtfed.tasks.statistics import TaskStatistics
@@ -27,6 +30,49 @@ _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
 _SHARED_NOISE_FACTOR = 2
 """The noise in the sum over the sites that is new in each round, relative to one site's constant noise."""
+
+
+def add_validation_statistics(context: RoundContext) -> None:
+    """Report on the base version, in each task's validation scope."""
+    tasks, key = context.statistics, context.key
+    unreportable_tasks = find_unreportable_tasks(context.dataset.training, context.directive.tasks)
+    reports = validate_model(
+        context.encoder,
+        context.inputs.base,
+        {name: context.directive.tasks[name] for name in tasks if name not in unreportable_tasks},
+        context.dataset.validation,
+        secret_seed=context.secret_seed if context.minimum_subject_count else None,
+    )
+    for name, report in reports.items():
+        if report is None:
+            continue
+        scope = context.directive.validation_scopes.get(name, "report")
+        context.inputs.baselines[name] = add_validation_terms(
+            tasks[name],
+            report,
+            context.inputs.base_model_hash,
+            context.inputs.baselines.get(name),
+            scope=scope,
+        )
+        if scope == "report":
+            sums = tasks[name]["validation"]
+            sums["training_subject_count"] = context.sampler.subject_counts[name]
+            # The validation subjects alone are too few to show a long tail under the noise.
+            sums["clipped_subject_sum"] += count_clipped_subjects(
+                context.dataset.training, name, context.directive.tasks[name]
+            )
+    if context.minimum_subject_count and context.directive.shares_validation_noise:
+        for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
+            scope = context.directive.validation_scopes.get(name, "report")
+            site_count = context.directive.noise_site_counts[name]
+            noise_key = context.inputs.derive_noise_key(
+                derive_key(key, "validation", name),
+                terms["validation"].tobytes(),
+                encode([scope, site_count]),
+            )
+            add_shared_noise(
+                terms, context.directive.tasks[name], scope, key=noise_key, site_count=site_count
+            )
 
 
 def validate_model(

@@ -186,7 +186,7 @@ class Participation:
             policy=trainer.configuration.policy,
             digest=hash_bytes(payload),
             payload=payload,
-            claim_id=self._claim_id if trainer.data.ledger and assignment.code else None,
+            claim_id=self._claim_id if result.is_charged else None,
         )
         self._client.egress.log.append_record(
             UpdateRecord,

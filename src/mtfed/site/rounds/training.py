@@ -182,27 +182,26 @@ class SiteTrainer:
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
-            from mtfed.model.training.trainer import LocalTrainer  # Imports PyTorch.
+            from mtfed.model.training.budget_release import BudgetRelease  # Imports PyTorch.
+            from mtfed.model.training.trainer import LocalTrainer
 
-            if data.ledger is not None:
-                from mtfed.model.training.private_training import PrivateTrainer
-
-                self._trainer: LocalTrainer | PrivateTrainer = PrivateTrainer(
-                    definition,
+            budget = (
+                None
+                if data.ledger is None
+                else BudgetRelease(
                     data.dataset.training,
-                    secret_seed=data.secret_seed,
                     subject_counts=data.admission.noisy_counts,
                     release_sums=data.ledger.release_sums,
                     release_cost=data.ledger.budget.round_cost,
-                    device=configuration.resources.device,
                 )
-                return
+            )
             self._trainer = LocalTrainer(
                 definition,
                 data.dataset,
                 secret_seed=data.secret_seed,
                 minimum_subject_count=configuration.policy.minimum_subject_count,
                 reports_metrics=configuration.policy.reports_metrics,
+                budget=budget,
                 device=configuration.resources.device,
             )
 
@@ -227,8 +226,8 @@ class SiteTrainer:
         import torch
 
         from mtfed.model.encoders.encoder_checks import check_trained_encoder
+        from mtfed.model.training.local_round import LocalRound
         from mtfed.model.training.optimizer import compute_largest_step_sum
-        from mtfed.model.training.trainer import LocalRound
 
         assigned_weights = assignment.directive.loss_weights
         protected_tasks = self._list_protected_tasks(assignment)

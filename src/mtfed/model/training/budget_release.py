@@ -1,0 +1,245 @@
+"""One site's round under differential privacy. See journal/differential-privacy.md.
+
+The data enters the update only through one release of sums that are clipped for each subject, and through
+the subject counts, which were released earlier.
+"""
+
+import dataclasses
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+
+from mtfed.codec import Vector, compute_training_encoder
+from mtfed.data.dataset import Dataset
+from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.trained_tensors import HashedMatrix
+from mtfed.model.evaluation import gather_features, stack_heads
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
+from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
+from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
+from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound
+from mtfed.model.training.local_round import LocalRound, RoundContext
+from mtfed.model.training.subject_rows import draw_subject_rows, embed_subject_rows, iterate_blocks
+from mtfed.model.training.subject_sums import SubjectSum, store_sum
+from mtfed.protocol.base import encode
+from mtfed.protocol.definition import Subspace
+from mtfed.tasks.statistics import (
+    Doubles,
+)
+from mtfed.updates.encoding import TrainingResult, create_untrained_result
+
+_HEAD_COST_FRACTION = 0.6
+_SUBJECT_SUM_COST_FRACTION = 0.15
+"""The share of a training round's cost that its `SubjectSum`s get together, if it has any."""
+_ENCODER_RATE_FACTOR = 12.0
+"""The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
+
+
+@dataclass(frozen=True)
+class _Release:
+    query: bytes
+    """See `_encode_query`."""
+    round_number: int
+    """The last round whose update was made from it."""
+    noisy_sums: Doubles
+
+
+class BudgetRelease:
+    """`release_sums` adds noise of variance `1 / release_cost`. `subject_counts` must be free to publish."""
+
+    def __init__(
+        self,
+        dataset: Dataset,
+        *,
+        subject_counts: Mapping[str, float],
+        release_sums: Callable[[Doubles], Doubles],
+        release_cost: float,
+    ) -> None:
+        self._subject_counts = subject_counts
+        self._current_counts = CurrentCounts(dataset, subject_counts, release_cost)
+        self._release_sums = release_sums
+        self._noise_scale = 1 / math.sqrt(release_cost)
+        self._last_release: _Release | None = None
+
+    def release_round(self, context: RoundContext, sums: Sequence[SubjectSum]) -> TrainingResult:
+        """Spend one round of the budget, unless the round releases nothing or repeats an unread one."""
+        subspace, paid_sums = context.inputs.subspace, [item for item in sums if item.spends_budget]
+        for item in sums:
+            if not item.spends_budget:
+                store_sum(context, item, np.zeros(item.terms.shape[1]))
+        if subspace is None and not paid_sums:
+            return create_untrained_result(context.statistics)
+        sum_fraction = 1.0 if subspace is None else _SUBJECT_SUM_COST_FRACTION * bool(paid_sums)
+        cost_fraction = sum_fraction * (1 - COUNT_FRACTION)
+        factors = [math.sqrt(cost_fraction / len(paid_sums)) / item.bound for item in paid_sums]
+        parts = [factor * item.sum_terms() for factor, item in zip(factors, paid_sums, strict=True)]
+        gradients = None if subspace is None else _Gradients(context, subspace, math.sqrt(1 - sum_fraction))
+        noisy_sums = self._release_once(context, parts, gradients)
+
+        # From here on, no data is read.
+        *noisy_parts, noisy_gradients = np.split(
+            noisy_sums, np.cumsum([len(part) for part in parts], dtype=np.intp)
+        )
+        for item, factor, values in zip(paid_sums, factors, noisy_parts, strict=True):
+            store_sum(context, item, values / factor, noise_scale=self._noise_scale / factor)
+        if gradients is None:
+            return dataclasses.replace(create_untrained_result(context.statistics), is_charged=True)
+        return gradients.create_result(
+            noisy_gradients, self._noise_scale, self._current_counts, self._subject_counts
+        )
+
+    def _release_once(
+        self, context: RoundContext, parts: Sequence[Doubles], gradients: "_Gradients | None"
+    ) -> Doubles:
+        """Return the noisy sums, which are those of the last round if it was unread and had the same query.
+
+        Those are paid for, whatever the coordinator claims. See journal/budget-of-refused-rounds.md.
+        """
+        inputs, last, names = context.inputs, self._last_release, list(context.statistics)
+        query = _encode_query(inputs)
+        is_repeat = last is not None and (last.query, last.round_number + 1) == (query, inputs.round_number)
+        if last is not None and is_repeat and inputs.directive.is_last_round_unread:
+            noisy_sums = last.noisy_sums
+        elif gradients is None:
+            noisy_sums = self._release_sums(np.concatenate(parts))
+        else:
+            counts = self._current_counts.compute_sums(names)
+            noisy_sums = self._release_sums(np.concatenate([*parts, gradients.sum_subjects(), counts]))
+            self._current_counts.add_release(names, noisy_sums[-len(names) :])
+            noisy_sums = noisy_sums[: -len(names)]
+        self._last_release = _Release(query, inputs.round_number, noisy_sums)
+        return noisy_sums
+
+
+class _Gradients:
+    """The heads' terms and the encoder's gradient. They have `scale`² of the cost that the counts leave."""
+
+    def __init__(self, context: RoundContext, subspace: Subspace, scale: float) -> None:
+        self._context, self._subspace = context, subspace
+        directive, names = context.directive, list(context.statistics)
+        loss_weights = torch.tensor(list(directive.loss_weights.values()))
+        self._public = PublicHeads(
+            task_types=[create_task_type(directive.tasks[name]) for name in names],
+            heads=torch.from_numpy(stack_heads(context.encoder.layout, context.inputs.base, names)),
+            loss_weights=loss_weights / (loss_weights.max() + 1e-12),
+        )
+        has_gradient = (self._public.heads[:, :-1].T * loss_weights).any()
+        self._trains_encoder = bool(directive.training.step_count and has_gradient)
+        fraction = _HEAD_COST_FRACTION if self._trains_encoder else 1 - COUNT_FRACTION
+        self._head_factor = scale * math.sqrt(fraction) / get_joint_bound(len(names))
+        self._encoder_factor = scale * math.sqrt(1 - COUNT_FRACTION - fraction)
+
+    def sum_subjects(self) -> Doubles:
+        context, dataset = self._context, self._context.dataset.training
+        parameters = compute_training_encoder(context.encoder.layout, context.inputs.base)
+        encoder_sum = _sum_encoder_gradients(context, self._public, parameters)
+        rows = draw_subject_rows(dataset, context.directive, context.key)
+        embeddings = embed_subject_rows(context, dataset, rows, parameters)
+        head_sums = sum_head_terms(context, self._public, rows, embeddings)
+        return torch.cat(
+            [self._head_factor * head_sums.flatten(), self._encoder_factor * encoder_sum]
+        ).numpy()
+
+    def create_result(
+        self,
+        noisy_sums: Doubles,
+        noise_scale: float,
+        current_counts: CurrentCounts,
+        registered_counts: Mapping[str, float],
+    ) -> TrainingResult:
+        """Derive the update from `sum_subjects` with noise of `noise_scale`."""
+        context, encoder, names = self._context, self._context.encoder, list(self._context.statistics)
+        encoder_size = len(range(encoder.layout.parameter_count)[_get_trained_indexes(encoder)])
+        noisy_heads, noisy_encoder = np.split(noisy_sums, [len(noisy_sums) - encoder_size])
+        noisy_heads, gain = estimate_unclipped_terms(
+            noisy_heads / self._head_factor,
+            task_count=len(names),
+            head_size=encoder.layout.head_size,
+            subject_count=max(map(current_counts.estimate_count, names)),
+            noise_scale=noise_scale / self._head_factor,
+        )
+        for name, values, error_limit in zip(names, noisy_heads, self._public.error_limits, strict=True):
+            add_noisy_statistics(
+                context,
+                name,
+                values,
+                noise_scale=noise_scale / self._head_factor,
+                gain=gain,
+                error_limit=float(error_limit),
+                current_count=current_counts.estimate_count(name),
+                registered_count=registered_counts[name],
+            )
+        return TrainingResult(
+            tasks=context.statistics,
+            coefficients=_create_coefficients(context, self._subspace, noisy_encoder * self._trains_encoder),
+            step_scales=encoder.get_step_scales(self._subspace),
+            is_charged=True,
+        )
+
+
+def _get_trained_indexes(encoder: Encoder) -> slice:
+    slices = {spec.name: indexes for spec, indexes in encoder.layout.iterate_slices()}
+    return slices["input_weight"] if isinstance(encoder.module, BuiltinEncoder) else slice(None)
+
+
+def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameters: Vector) -> Tensor:
+    """Return the sum of `sum_gradients` over one row of each subject and task."""
+    encoder, directive, dataset = context.encoder, context.directive, context.dataset.training
+    sample = draw_subject_rows(dataset, directive, context.key, limit=1)
+    row_ratios = torch.tensor(
+        [directive.get_task_state(name).row_ratio or 1.0 for name in context.statistics]
+    )
+    # The second divisor leaves room within the bound for a stay of twice the mean length.
+    weights = sample.row_counts / row_ratios / row_ratios.clamp(max=2)
+    values = torch.tensor(parameters, device=encoder.device)
+    encoder_sum = torch.zeros(len(values[_get_trained_indexes(encoder)]), dtype=torch.float64)
+    # Without dropout, whose masks would depend on the number of earlier subjects.
+    with encoder.bind_parameters(values), torch.enable_grad():
+        for part in iterate_blocks(context, sample, 1):
+            block = Block(
+                features=gather_features(dataset.features, sample.rows[part], encoder.device),
+                targets=sample.targets[part],
+                weights=weights[part],
+                subject_indexes=torch.from_numpy(
+                    sample.subject_indexes[part] - sample.subject_indexes[part.start]
+                ),
+            )
+            encoder_sum += sum_gradients(encoder, public, block)
+    return encoder_sum
+
+
+def _create_coefficients(context: RoundContext, subspace: Subspace, sums: Doubles) -> Vector:
+    encoder, settings = context.encoder, context.directive.training
+    gradient = np.zeros(encoder.layout.parameter_count, np.float32)
+    gradient[_get_trained_indexes(encoder)] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
+    rate = _ENCODER_RATE_FACTOR * settings.learning_rate * math.sqrt(settings.step_count)
+    tensors = encoder.split_vector(torch.from_numpy(gradient))
+    parts = []
+    for spec, tensor, scale in zip(
+        encoder.layout.tensors, tensors, encoder.get_step_scales(subspace), strict=True
+    ):
+        is_hashed = spec.name in subspace.shapes
+        part = HashedMatrix(tensor, spec, subspace).project_matrix(tensor) if is_hashed else tensor
+        parts.append(-rate * scale * part.flatten())
+    return torch.cat(parts).numpy()
+
+
+def _encode_query(inputs: LocalRound) -> bytes:
+    """Return what the released sums depend on, except for what changes with the other sites' counts."""
+    directive = replace(
+        inputs.directive,
+        loss_weights={task: float(weight > 0) for task, weight in inputs.directive.loss_weights.items()},
+        noise_site_counts={},
+        budget_only_tasks=(),
+        encoder_noise_variances={},
+        capped_counts={},
+        is_last_round_unread=False,
+    )
+    return encode([inputs.base_model_hash, inputs.subspace is None, list(directive.loss_weights), directive])

@@ -1,0 +1,173 @@
+"""The heads' sample of a site without a privacy budget, and its statistics with their noise."""
+
+import math
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec import Model, compute_training_encoder, get_training_head
+from mtfed.learning.heads import get_units
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.evaluation import RowFeatures, iterate_embeddings
+from mtfed.model.noise import derive_key
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.head_terms import HeadRows, add_head_terms
+from mtfed.model.training.heads import LocalTask
+from mtfed.model.training.local_round import RoundContext
+from mtfed.model.training.sampling import Rows
+from mtfed.model.training.subject_sums import add_noise, compute_noise_share, sum_bounded_terms
+from mtfed.model.training.targets import compute_targets, scale_labels
+from mtfed.protocol.learning import TaskState
+from mtfed.tasks.statistics import (
+    NOISE_SCALE,
+    SUBJECT_BOUND,
+    Doubles,
+    TaskStatistics,
+    compute_squared_error_bound,
+    flatten_statistics,
+)
+
+_COVERED_SUBJECT_COUNT = 4096
+"""The local steps draw a bounded number of rows, but their training head counts for all of a task's subjects.
+Beyond this many, its noise grows as one subject's influence does."""
+_TOP_CODING_FACTOR = 2
+"""A subject also moves the level of the top-coded errors, which about doubles its effect on their squares."""
+
+
+class EmbeddingCache:
+    """Runs the training encoder of `base`, which is the next version's encoder, at most once on each row."""
+
+    def __init__(self, encoder: Encoder, base: Model, features: RowFeatures) -> None:
+        thread_count = torch.get_num_threads()
+        self.training_encoder = compute_training_encoder(encoder.layout, base, thread_count=thread_count)
+        self._iterate_embeddings = partial(
+            iterate_embeddings, encoder, Model(self.training_encoder, {}), features
+        )
+        self._rows: Rows = np.empty(0, np.intp)
+        self._embeddings = torch.empty(0, encoder.layout.head_size - 1)
+
+    @property
+    def row_count(self) -> int:
+        return len(self._rows)
+
+    def embed_rows(self, rows: Rows) -> Tensor:
+        new_rows = np.setdiff1d(rows, self._rows)
+        parts = [part.cpu() for part in self._iterate_embeddings(new_rows)]
+        self._rows, self._embeddings = np.r_[self._rows, new_rows], torch.cat([self._embeddings, *parts])
+        order = self._rows.argsort()
+        return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]
+
+
+def draw_head_rows(
+    context: RoundContext, generator: np.random.Generator, cache: EmbeddingCache, fraction: float
+) -> dict[str, HeadRows]:
+    directive, dataset, minimum = (
+        context.directive,
+        context.dataset.training,
+        context.class_minimum,
+    )
+    row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
+    sample = context.sampler.draw_head_sample(row_ratios, generator, context.sample_minimum, fraction)
+    embeddings = cache.embed_rows(sample.rows)
+    targets = compute_targets(context.sampler, context.inputs.base, directive, sample, embeddings, minimum)
+    labels = scale_labels(dataset, directive, sample.rows)
+    samples = {}
+    for index, name in enumerate(directive.loss_weights):
+        rows = np.flatnonzero(sample.weights[:, index])
+        samples[name] = HeadRows(
+            expansion_factor=context.sampler.compute_expansion_factor(name, fraction),
+            embeddings=embeddings[rows],
+            targets=targets[rows, index],
+            own_targets=(labels if directive.tasks[name].type == "regression" else targets)[rows, index],
+            weights=torch.from_numpy(sample.weights[rows, index]),
+            subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
+        )
+    return samples
+
+
+def create_local_task(context: RoundContext, name: str, rows: HeadRows) -> LocalTask:
+    """Use the site's own mean label for what the federation has not estimated yet."""
+    task_type = create_task_type(context.directive.tasks[name])
+    bias, label_variance = task_type.fit_constant(
+        rows.targets, rows.weights / rows.weights.sum(), context.sampler.subject_counts[name]
+    )
+    training_head = torch.tensor(get_training_head(context.encoder.layout, context.inputs.base, name))
+    if name not in context.inputs.base.heads:
+        training_head[-1] = bias
+    is_unmeasured_risk = task_type.settings.type == "binary" and name not in context.directive.squared_errors
+    task = LocalTask(
+        task_type=task_type,
+        training_head=training_head,
+        loss_weight=context.directive.loss_weights[name],
+        squared_error=context.directive.squared_errors.get(name, label_variance),
+        minimum_squared_error=DEFAULT_SQUARED_ERROR * is_unmeasured_risk,
+    )
+    if not context.minimum_subject_count:
+        return task
+    directive = context.directive
+    error_limit = get_units(directive.tasks[name], task.squared_error, TaskState())[0]
+    # The noise of a mean over more subjects than the site's weight counts would be less than its share.
+    count = min(context.sampler.subject_counts[name], directive.capped_counts.get(name, math.inf))
+    variance = directive.encoder_noise_variances.get(name, 0) / count
+    noise_scale = error_limit * math.sqrt(variance) * directive.training.step_count
+    return replace(task, error_limit=error_limit, noise_scale=noise_scale)
+
+
+def add_head_statistics(
+    context: RoundContext,
+    name: str,
+    rows: HeadRows,
+    task: LocalTask,
+    trained_head: Tensor,
+) -> None:
+    layout, base, directive = context.encoder.layout, context.inputs.base, context.directive
+    subject_count, terms = context.sampler.subject_counts[name], context.statistics[name]
+    outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
+    # Top-coding only lowers these errors. Otherwise an outlier would raise those of 10 other subjects.
+    errors = task.task_type.compute_gradients(outputs, torch.stack([rows.targets, rows.get_own_targets()]))
+    squared_errors = errors.square().amin(0).clamp(max=task.error_limit**2)
+    terms["subject_count"] = subject_count
+    terms["row_count"] = subject_count * context.sampler.get_row_ratio(name)
+    (terms["squared_error_sum"],) = sum_bounded_terms(
+        (rows.weights * squared_errors).double().numpy()[:, None],
+        rows.subject_indexes,
+        compute_squared_error_bound(task.error_limit),
+    )
+    add_head_terms(terms, name, base, directive, rows)
+    for values in _list_sampled_values(terms):
+        values *= rows.expansion_factor
+    terms["training_delta"] = subject_count * (trained_head.numpy() - get_training_head(layout, base, name))
+
+
+def add_head_noise(
+    context: RoundContext, name: str, rows: HeadRows, task: LocalTask, step_influence: float
+) -> None:
+    """Add the site's share of the noise. `step_influence` is a subject's effect on one local step."""
+    terms, directive = context.statistics[name], context.directive
+    site_count = directive.noise_site_counts[name]
+    squared_error_bound = compute_squared_error_bound(task.error_limit)
+    if directive.tasks[name].type == "regression" and context.class_minimum:
+        squared_error_bound *= _TOP_CODING_FACTOR
+    head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
+    for values in _list_sampled_values(head_scales):
+        values[:] = NOISE_SCALE * compute_noise_share(site_count, rows.expansion_factor)
+    head_scales["squared_error_sum"] *= squared_error_bound / SUBJECT_BOUND
+    flatten_statistics(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_noise_share(site_count)
+    training_factor = max(context.sampler.subject_counts[name] / _COVERED_SUBJECT_COUNT, 1)
+    influence = directive.training.step_count * step_influence
+    training_scales["training_delta"][:-1] = influence * compute_noise_share(site_count, training_factor)
+    terms["excess_noise_variance"] = rows.expansion_factor**2 - 1
+    # Only the second part depends on the other tasks, so each has its own key.
+    for scales in (head_scales, training_scales):
+        add_noise(
+            context, flatten_statistics(terms), flatten_statistics(scales), derive_key(context.key, name)
+        )
+
+
+def _list_sampled_values(terms: TaskStatistics) -> list[Doubles]:
+    """Return views of the fields that are sums over the head sample."""
+    return [flatten_statistics(terms[name]) for name in ("head", "squared_error_sum", "clipped_sum")]

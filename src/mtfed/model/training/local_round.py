@@ -1,0 +1,94 @@
+"""What one round at a site is computed from."""
+
+import math
+from collections.abc import Callable, Mapping, MutableMapping
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from mtfed.codec import Model
+from mtfed.data.dataset import SiteDataset
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.noise import derive_key
+from mtfed.model.training.rare_codes import TrainingFeatures
+from mtfed.model.training.sampling import RowSampler
+from mtfed.protocol.definition import Subspace
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
+from mtfed.protocol.validation import Baseline
+from mtfed.tasks.statistics import TaskStatistics
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalRound:
+    """The inputs of one round at a site, besides its data and its policy."""
+
+    round_number: int
+    base: Model
+    base_model_hash: str
+    directive: TrainingDirective
+    subspace: Subspace | None
+    """None in a validation round."""
+    has_paired_noise: bool = True
+    """Whether the noise is independent of the values that it covers, so that two simulations can share it."""
+    is_masked: bool = False
+    """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
+    anchors: Mapping[str, Model] = field(default_factory=dict)
+    """For each stale task, the version whose outputs the site keeps."""
+    baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
+    """The site's only state between rounds. The trainer updates it."""
+    noise_limit: float = math.inf
+    """The largest RMS of the noise in the encoder's delta, in step scales."""
+    target_time: float = math.inf
+    """A large site draws fewer rows, so as to finish at about this `time.monotonic`."""
+    deadline: float = math.inf
+    """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
+    report_progress: Callable[[], None] = lambda: None
+    """It is called after every batch."""
+
+    def derive_noise_key(self, key: bytes, *values: bytes) -> bytes:
+        """Return the key of the noise for `values`, which include its scale.
+
+        A site can answer a round twice, after a policy edit or from a copy. Equal noise would cancel in the
+        difference of unequal values, and unequal noises on equal values could be averaged.
+        """
+        return key if self.has_paired_noise else derive_key(key, "values", *values)
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundContext:
+    """A round's inputs with the site's data and policy. The parts of the round fill in `statistics`."""
+
+    inputs: LocalRound
+    encoder: Encoder
+    dataset: SiteDataset
+    sampler: RowSampler
+    features: TrainingFeatures
+    """In these two, one subject affects the others. A `SubjectSum` takes its rows from `subject_rows`."""
+    secret_seed: bytes = field(repr=False)
+    minimum_subject_count: int
+    reports_metrics: bool
+    has_budget: bool
+    statistics: Mapping[str, TaskStatistics]
+    """For each task of the directive's `loss_weights`."""
+
+    @property
+    def directive(self) -> TrainingDirective:
+        return self.inputs.directive
+
+    @cached_property
+    def key(self) -> bytes:
+        """The round's secret key. It determines the drawn rows and the noise."""
+        round_number = str(self.inputs.round_number)
+        if self.has_budget:
+            return derive_key(self.secret_seed, "private training", round_number)
+        return derive_key(self.secret_seed, "training", round_number, self.inputs.base_model_hash)
+
+    @property
+    def class_minimum(self) -> int:
+        """The minimum subject count that the site applies by itself."""
+        return 0 if self.inputs.is_masked else self.minimum_subject_count
+
+    @property
+    def sample_minimum(self) -> int:
+        """The subjects of each class in a sample, which cover the count that the key holders get."""
+        return max(self.minimum_subject_count, MAXIMUM_CLASS_COUNT)

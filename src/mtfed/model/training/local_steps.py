@@ -1,0 +1,148 @@
+"""The local steps of a site without a privacy budget, which train the encoder and the training heads."""
+
+import time
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec import Vector
+from mtfed.codec.subspace import reduce_layout
+from mtfed.model.evaluation import gather_features
+from mtfed.model.training.anchors import AnchorLoss
+from mtfed.model.training.head_statistics import (
+    EmbeddingCache,
+    add_head_noise,
+    add_head_statistics,
+    create_local_task,
+    draw_head_rows,
+)
+from mtfed.model.training.heads import TrainingHeads
+from mtfed.model.training.local_round import RoundContext
+from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
+from mtfed.model.training.row_budget import RowBudget
+from mtfed.model.training.sampling import Rows, SiteScale, compute_site_scale
+from mtfed.model.training.targets import compute_targets, scale_labels
+from mtfed.protocol.base import encode
+from mtfed.protocol.definition import Subspace
+from mtfed.runtime.allocator import release_free_memory
+from mtfed.updates.encoding import TrainingResult
+
+_NOISE_ROW_COUNT = 32
+"""The rows whose gradient gives the encoder's noise its scale and its directions."""
+_LARGE_SAMPLE_SIZE = 500
+"""Smaller samples free too little memory to be worth the page faults of the next round."""
+
+
+def train_locally(
+    context: RoundContext, subspace: Subspace, generator: np.random.Generator, row_budget: RowBudget
+) -> TrainingResult:
+    """Take the local steps, and add each head's statistics to those of `context`."""
+    encoder, sampler, settings = context.encoder, context.sampler, context.directive.training
+    cache = EmbeddingCache(encoder, context.inputs.base, context.features)
+    seconds = context.inputs.target_time - time.monotonic()
+    limits = row_budget.select_limits(seconds, settings, sampler.estimate_head_row_count())
+    with row_budget.measure_speed(encoder.module):
+        samples = draw_head_rows(context, generator, cache, limits.head_fraction)
+        tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
+        scale = compute_site_scale(max(sampler.subject_counts[name] for name in samples), settings)
+        heads = TrainingHeads(
+            tasks,
+            learning_rate=scale.head_fraction * settings.head_learning_rate,
+            embedding_norm=context.directive.embedding_norm,
+            local_fraction=scale.local_fraction,
+        )
+        coefficients, largest_step_sum, noise_rms = _train_encoder(
+            context, subspace, scale, heads, generator, cache, limits.batch_size
+        )
+    for index, (name, rows) in enumerate(samples.items()):
+        add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
+        if context.minimum_subject_count:
+            add_head_noise(
+                context, name, rows, tasks[index], heads.estimate_influence(index, rows.embeddings)
+            )
+    if cache.row_count >= _LARGE_SAMPLE_SIZE:
+        release_free_memory()
+    head_deltas = heads.heads - torch.stack([task.training_head for task in tasks])
+    delta_bounds = heads.compute_delta_bounds(settings.head_learning_rate)
+    return TrainingResult(
+        tasks=context.statistics,
+        coefficients=coefficients,
+        is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
+        step_scales=encoder.get_step_scales(subspace),
+        largest_step_sum=largest_step_sum,
+        largest_noise_rms=noise_rms,
+    )
+
+
+def _train_encoder(
+    context: RoundContext,
+    subspace: Subspace,
+    scale: SiteScale,
+    heads: TrainingHeads,
+    generator: np.random.Generator,
+    cache: EmbeddingCache,
+    batch_size_limit: float,
+) -> tuple[Vector, float, float]:
+    """Train a copy of the encoder. Return its coefficients, `largest_step_sum` and the noise's RMS."""
+    encoder, base, directive = context.encoder, context.inputs.base, context.directive
+    settings, features, minimum = directive.training, context.features, context.class_minimum
+    if not settings.step_count:
+        return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), 0.0, 0.0
+    batches = context.sampler.draw_batches(
+        directive.loss_weights,
+        generator,
+        step_count=settings.step_count,
+        minimum_batch_size=settings.batch_size,
+        minimum_subject_count=context.sample_minimum,
+        batch_size_limit=batch_size_limit,
+    )
+    rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
+    targets = (
+        compute_targets(context.sampler, base, directive, batches.sample, cache.embed_rows(rows), minimum)
+        if minimum
+        else scale_labels(context.dataset.training, directive, rows)
+    )
+    anchor_loss = AnchorLoss(
+        encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
+    )
+    encoder.controls.dropout_rate = settings.dropout_rate
+    with encoder.bind_subspace(cache.training_encoder, subspace):
+        sample_features = gather_features(features, rows[:PRECONDITIONER_ROW_COUNT], encoder.device)
+        with features.freeze_rare_codes(rows[:PRECONDITIONER_ROW_COUNT]):
+            optimizer = LocalOptimizer(
+                encoder,
+                subspace,
+                sample_features,
+                learning_rate=scale.local_fraction * settings.learning_rate,
+                subject_count=scale.subject_count,
+            )
+        for draws in batches.steps:
+            outputs = _embed_batch(context, rows[draws])
+            embeddings = outputs.detach().cpu()
+            gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
+            anchor_loss.add_gradient(gradient, embeddings, rows[draws])
+            _propagate_gradient(outputs, gradient)
+            optimizer.apply_gradients(heads.get_error_ratio())
+            if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= context.inputs.deadline:
+                break
+        noise_rms = 0.0
+        if heads.has_noise:
+            outputs = _embed_batch(context, rows[:_NOISE_ROW_COUNT])
+            _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
+            key = context.inputs.derive_noise_key(
+                generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)
+            )
+            noise_rms = optimizer.add_noise(key, limit=context.inputs.noise_limit / scale.gain)
+    coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
+    return coefficients, scale.gain * optimizer.compute_step_sum_bound(), scale.gain * noise_rms
+
+
+def _embed_batch(context: RoundContext, rows: Rows) -> Tensor:
+    with context.features.freeze_rare_codes(rows):
+        return context.encoder.embed(gather_features(context.features, rows, context.encoder.device))
+
+
+def _propagate_gradient(outputs: Tensor, gradient: Tensor) -> None:
+    # A scalar, because passing a gradient to `backward` imports SymPy.
+    torch.autograd.backward((outputs * gradient.to(outputs.device)).sum())

@@ -1,0 +1,92 @@
+"""Sums over subjects in which each subject's term is bounded, and the noise that covers one subject.
+
+A new sum is a `SumFunction` in `trainer.SUM_FUNCTIONS`, and a field of `mtfed.tasks.statistics`. The trainer
+bounds it and adds its noise, with or without a privacy budget.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.model.noise import derive_key, draw_normal_vector
+from mtfed.model.training.local_round import RoundContext
+from mtfed.tasks.statistics import (
+    NOISE_RATIO,
+    Doubles,
+    flatten_statistics,
+)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SubjectSum:
+    """One field of a task's statistics, before the bound and the noise.
+
+    A subject's terms must depend only on its own rows and on the round's inputs. Under a privacy budget, a
+    site scales the sum down until its noise is the site's share. So a mean needs its count among the terms.
+    """
+
+    task: str
+    field: str
+    terms: Doubles
+    """`[row_count, value_count]`, in the order of the flattened field."""
+    subject_ids: NDArray[np.integer]
+    bound: float
+    """The largest norm of one subject's summed terms. The sum's noise is `NOISE_RATIO` times that."""
+    spends_budget: bool = True
+    """If not, a site with a privacy budget sends only its share of the noise."""
+
+    def sum_terms(self) -> Doubles:
+        return sum_bounded_terms(self.terms, self.subject_ids, self.bound)
+
+
+SumFunction = Callable[[RoundContext], Iterable[SubjectSum]]
+"""It yields nothing in a round that lacks its field. Which sums it yields must not depend on the data."""
+
+
+def sum_bounded_terms(terms: Doubles, subject_ids: NDArray[np.integer], bound: float) -> Doubles:
+    """Add up the rows of `terms`, with each subject's sum scaled down to a norm of at most `bound`.
+
+    A subject with a non-finite term counts as 0, because a failure would reveal that subject.
+    """
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+    subject_terms = np.zeros((len(subjects), terms.shape[1]))
+    with np.errstate(over="ignore", invalid="ignore"):
+        np.add.at(subject_terms, subject_indexes, terms)
+        norms = np.linalg.norm(subject_terms, axis=1)
+    factors, is_finite = (
+        np.divide(bound, norms, out=np.ones_like(norms), where=norms > bound),
+        np.isfinite(norms),
+    )
+    sums: Doubles = factors[is_finite] @ subject_terms[is_finite]
+    return sums
+
+
+def compute_noise_share(site_count: int, expansion_factor: float = 1.0) -> float:
+    """Return the factor on a sum's noise that gives one of `site_count` sites its share.
+
+    If a sampled subject stands for `expansion_factor` subjects, the site alone adds what makes the sum's
+    noise as many times larger.
+    """
+    return math.sqrt(1 / site_count + expansion_factor**2 - 1)
+
+
+def add_noise(context: RoundContext, values: Doubles, scales: Doubles, key: bytes) -> None:
+    """Add normal noise with the standard deviations `scales` to `values`, in place."""
+    key = context.inputs.derive_noise_key(key, values[scales != 0].tobytes() + scales.tobytes())
+    values += scales * draw_normal_vector(key, len(values))
+
+
+def store_sum(context: RoundContext, item: SubjectSum, sums: Doubles, *, noise_scale: float = 0.0) -> None:
+    """Put `sums` into the field of `item`, with exactly the site's share of the noise.
+
+    `noise_scale` is the standard deviation of the noise that `sums` already have.
+    """
+    share = NOISE_RATIO * item.bound * compute_noise_share(context.directive.noise_site_counts[item.task])
+    values = flatten_statistics(context.statistics[item.task][item.field])
+    values[:] = sums * (share / max(noise_scale, share))
+    if context.minimum_subject_count or context.has_budget:
+        scales = np.full(len(values), math.sqrt(max(share**2 - noise_scale**2, 0)))
+        add_noise(context, values, scales, derive_key(context.key, "sum", item.task, item.field))
