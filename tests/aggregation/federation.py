@@ -8,13 +8,19 @@ import numpy as np
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.planning import plan_round
 from mtfed.codec import Model, compute_training_encoder, create_initial_model
+from mtfed.codec.residues import decode_fixed_point
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpec
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import CodecSettings, Settings
-from mtfed.tasks.statistics import create_statistics, flatten_statistics
+from mtfed.tasks.statistics import (
+    create_statistics,
+    flatten_statistics,
+    get_statistics_dtype,
+    parse_statistics,
+)
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, encode_update, validate_update
 
@@ -163,3 +169,9 @@ class Federation:
         self.manifest, self.model = aggregate.manifest, aggregate.model
         self.optimizer_state = aggregate.optimizer_state
         return aggregate
+
+
+def decode_statistics(residues, head_size):
+    """Return the statistics in a task's unmasked segment."""
+    value_count = get_statistics_dtype(head_size).itemsize // residues.itemsize
+    return parse_statistics(decode_fixed_point(residues[:value_count]), head_size)

@@ -15,7 +15,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.codes import UPDATE_SIZE
 from mtfed.updates.ranges import RangeOverflowError, check_range
-from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, STEP_SCALE, TASKS, Federation
 
@@ -177,7 +177,7 @@ def test_a_task_sum_that_is_out_of_range_refuses_the_round():
     update_sum.add_updates(
         federation.create_receipts(plan, payloads), lambda receipt: payloads[receipt.site_id]
     )
-    length = get_segment_formats(federation.layout, plan.code, ["rare"])["rare"].length - CHECKSUM_LENGTH
+    length = UpdateCodec(federation.layout, plan.code).get_segment("rare").length - CHECKSUM_LENGTH
     mask = append_checksum(np.full(length, 2**62, "<u8")) - append_checksum(np.zeros(length, "<u8"))
     with pytest.raises(RoundRefusedError, match="task rare is out of range") as error:
         update_sum.decode_sums(["rare"], {"rare": mask})

@@ -18,7 +18,7 @@ from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedEr
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
-from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.segments import UpdateCodec
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 
@@ -195,8 +195,8 @@ def test_the_answers_hold_nothing_of_a_single_site(is_follow_up, tmp_path):
         context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
         assert run_faulty_round(federation, "site-5", context=context) == (False, set())
     manifest = federation.run_round()
-    formats = get_segment_formats(federation.definition.layout, federation.open_round().code, TASKS)
-    share_size = sum(formats[name].size for name in formats.keys() - set(manifest.stale_tasks))
+    specs = UpdateCodec(federation.definition.layout, federation.open_round().code).list_segments(TASKS)
+    share_size = sum(spec.size for spec in specs if spec.name not in manifest.stale_tasks)
     assert len(manifest.receipts) == len(sites)
     assert not decode(federation.create_payload(federation.open_round(), "site-0"), Update).bound_exponents
     assert all(answer.size < share_size + 400 for answer in manifest.answers)

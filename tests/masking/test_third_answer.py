@@ -12,7 +12,7 @@ from mtfed.masking.shares import combine_shares, create_share, generate_stream
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT, Answer, MaskingTerms, SegmentTerms
-from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.segments import UpdateCodec
 from tests.aggregation.federation import Federation
 from tests.coordinator.test_key_holder_selection import Sites
 
@@ -55,9 +55,7 @@ def test_a_wrong_residue_at_any_index_fails_the_checksum_of_both_of_its_pairs(he
     """Otherwise two key holders could have caused the only failure."""
     federation = Federation(label_counts={"a": {"common": 100}})
     layout = replace(federation.definition.layout, head_size=head_size or 1)
-    length = get_segment_formats(layout, head_size and federation.plan_round().code, ["common"])[
-        "common"
-    ].length
+    length = UpdateCodec(layout, head_size and federation.plan_round().code).get_segment("common").length
     for error in np.eye(length + length % 2, dtype="<u8"):
         for other_index in (0, 2):
             assert compute_checksum(combine_shares({1: error, other_index: 0 * error})[:length]).any()

@@ -22,7 +22,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, LedgerFile, PrivacyLedger
 from mtfed.tasks.statistics import flatten_statistics
-from mtfed.updates.segments import decode_statistics
+from tests.aggregation.federation import decode_statistics
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates

@@ -18,7 +18,7 @@ from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import Policy
 from mtfed.site.state import SiteState
-from mtfed.updates.segments import decode_statistics
+from tests.aggregation.federation import decode_statistics
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import decode_piece, wait_until, write_dataset
 from tests.site.test_privacy import list_sent_updates, set_policy

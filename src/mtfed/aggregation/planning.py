@@ -59,7 +59,7 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import plan_code, select_downlink_bits
-from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.segments import UpdateCodec
 
 _INPUT_DECAY_DELAY_ROUND_COUNT = 6
 """A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
@@ -270,12 +270,14 @@ def plan_round(
             key_holders=key_holders,
             pooled_tasks=pooled_tasks,
             segments={
-                name: SegmentTerms(
+                segment.name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
                     length=segment.length,
-                    quorum=quorums.encoder if name == ENCODER_SEGMENT else quorums.heads[name],
+                    quorum=quorums.encoder
+                    if segment.name == ENCODER_SEGMENT
+                    else quorums.heads[segment.name],
                 )
-                for name, segment in get_segment_formats(definition.layout, code, settings.tasks).items()
+                for segment in UpdateCodec(definition.layout, code).list_segments(settings.tasks)
             },
         )
     return RoundPlan(

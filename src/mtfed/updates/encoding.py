@@ -1,23 +1,18 @@
 """A site's update: residues that add across sites, under masks if the plan has them."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec import UNSET
 
 from mtfed.codec import Vector
-from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
-    FIXED_POINT_SCALE,
     Residues,
-    append_checksum,
     compute_checksum,
-    encode_rotated,
     is_within_bound,
-    rotate_values,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.masking.envelopes import create_masks
@@ -35,10 +30,10 @@ from mtfed.protocol.masking import (
     RangeProof,
 )
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
-from mtfed.tasks.statistics import Doubles, TaskStatistics, flatten_statistics
+from mtfed.tasks.statistics import TaskStatistics, flatten_statistics
 from mtfed.updates.assignments import get_member
-from mtfed.updates.limits import RANGE_FACTOR, compute_bound_exponent
-from mtfed.updates.segments import Segments, encode_statistics, get_segment_formats
+from mtfed.updates.limits import compute_bound_exponent
+from mtfed.updates.segments import Segments, SegmentSpec, UpdateCodec, Values
 
 _OVERHEAD_SIZE = 4096
 """A bound on the names, keys, scalars, envelopes and range proof of an update, and of each of its tasks."""
@@ -68,62 +63,36 @@ def create_untrained_result(tasks: Mapping[str, TaskStatistics]) -> TrainingResu
     return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
 
 
-def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
-    """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
-    ranges = [
-        RANGE_FACTOR[code.bits] * rms * scale
-        for rms, scale in zip(code.expected_rms, step_scales, strict=True)
-    ]
-    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
-    return np.repeat(np.array(ranges, np.float32), sizes)
-
-
-def _scale_coefficients(
-    layout: Layout, assignment: Assignment, code: UplinkCode, result: TrainingResult
-) -> Vector:
-    """Return the weighted coefficients, relative to half of the modulus."""
-    check_finite(result.coefficients, "the encoder delta")
-    weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
-    return np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
-
-
-def _flatten_finite_terms(task: str, terms: TaskStatistics) -> Doubles:
-    if not np.isfinite(values := flatten_statistics(terms)).all():
-        raise FormatError(f"the terms of task {task} have a non-finite value")
-    return values
+def _iterate_values(
+    codec: UpdateCodec, assignment: Assignment, result: TrainingResult
+) -> Iterator[tuple[SegmentSpec, Values]]:
+    coefficients = result.coefficients
+    if codec.code is not None:
+        weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
+        coefficients = np.float32(weight) * coefficients / codec.compute_ranges(result.step_scales)
+    yield codec.get_segment(ENCODER_SEGMENT), coefficients
+    for task, terms in result.tasks.items():
+        yield codec.get_segment(task), flatten_statistics(terms)
 
 
 def measure_residues(layout: Layout, assignment: Assignment, result: TrainingResult) -> dict[str, float]:
-    """Return the size of each segment of `result`, before the rounding and the modulus.
-
-    It is the encoder's largest residue, or the sum of the magnitudes of a task's, each rounded up.
-    """
-    sizes = {ENCODER_SEGMENT: 0.0}
-    if (code := assignment.code) is not None:
-        values = _scale_coefficients(layout, assignment, code, result)
-        peak = float(np.abs(rotate_values(values, sign_seed=code.subspace.seed)).max())
-        sizes[ENCODER_SEGMENT] = peak * (1 << (code.bits - 1))
-    for task, terms in result.tasks.items():
-        sizes[task] = float(np.ceil(FIXED_POINT_SCALE * np.abs(_flatten_finite_terms(task, terms))).sum())
-    return sizes
+    """Return `UpdateCodec.measure_segment` for each segment of `result`."""
+    codec = UpdateCodec(layout, assignment.code)
+    return {
+        spec.name: codec.measure_segment(spec, values)
+        for spec, values in _iterate_values(codec, assignment, result)
+    }
 
 
 def encode_segments(
     layout: Layout, assignment: Assignment, result: TrainingResult, generator: np.random.Generator
 ) -> Segments:
     """Return the residues of `result`, or raise `FormatError` if it has a non-finite value."""
-    code, formats = assignment.code, get_segment_formats(layout, assignment.code, result.tasks)
-    segments: Segments = {ENCODER_SEGMENT: np.zeros(0, formats[ENCODER_SEGMENT].dtype)}
-    if code is not None:
-        segments[ENCODER_SEGMENT] = encode_rotated(
-            _scale_coefficients(layout, assignment, code, result),
-            sign_seed=code.subspace.seed,
-            dtype=formats[ENCODER_SEGMENT].dtype,
-            generator=generator,
-        )
-    for task, terms in result.tasks.items():
-        segments[task] = encode_statistics(_flatten_finite_terms(task, terms))
-    return {name: append_checksum(residues) for name, residues in segments.items()}
+    codec = UpdateCodec(layout, assignment.code)
+    return {
+        spec.name: codec.encode_segment(spec, values, generator)
+        for spec, values in _iterate_values(codec, assignment, result)
+    }
 
 
 def _find_encoder_part(layout: Layout, code: UplinkCode | None, coefficients: Vector) -> EncoderPart:
@@ -214,16 +183,14 @@ def pack_update(
 
 def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
     """Return read-only views of the update's residues, or raise `FormatError`."""
-    formats = get_segment_formats(layout, plan.code, update.tasks)
-    return {
-        name: value.parse_residues(update.segments.get(name, b""), name) for name, value in formats.items()
-    }
+    specs = UpdateCodec(layout, plan.code).list_segments(update.tasks)
+    return {spec.name: spec.parse_residues(update.segments.get(spec.name, b"")) for spec in specs}
 
 
 def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
     """Return a size that an update with `tasks` never exceeds."""
-    formats = get_segment_formats(layout, code, tasks).values()
-    return sum(value.size + _OVERHEAD_SIZE for value in formats) + 9 * len(layout.tensors)
+    specs = UpdateCodec(layout, code).list_segments(tasks)
+    return sum(spec.size + _OVERHEAD_SIZE for spec in specs) + 9 * len(layout.tensors)
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:

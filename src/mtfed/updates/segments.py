@@ -1,18 +1,28 @@
-"""The parts of an update: one *segment* of residues for the encoder, and one per task."""
+"""The parts of an update: one *segment* of residues for the encoder, and one per task.
+
+Each segment is encoded and decoded by itself, so one can be sent while the others are computed.
+"""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from mtfed.codec import Vector
 from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
+    FIXED_POINT_SCALE,
     FIXED_POINT_TYPE,
     Residues,
+    append_checksum,
     decode_fixed_point,
+    decode_rotated,
     encode_fixed_point,
+    encode_rotated,
     get_rotated_length,
+    rotate_values,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer
@@ -20,57 +30,121 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import UplinkCode
-from mtfed.tasks.statistics import Doubles, TaskStatistics, get_statistics_dtype, parse_statistics
+from mtfed.tasks.statistics import get_statistics_dtype
+from mtfed.updates.limits import RANGE_FACTOR
 
 Segments = dict[str, Residues]
+Values = NDArray[Any]
+"""The encoder's are float32, and a task's float64."""
 
 
 @dataclass(frozen=True)
-class SegmentFormat:
+class SegmentSpec:
+    name: str
+    """A task's name, or `ENCODER_SEGMENT`."""
     dtype: np.dtype[Any]
+    value_count: int
     length: int
+    """The residues, with the padding and the checksum. It is even, because a key holder's share consists of
+    pairs of residues, and the checksum must cover all of them to show which share is wrong."""
 
     @property
     def size(self) -> int:
         return self.length * self.dtype.itemsize
 
-    def parse_residues(self, data: Buffer, name: str) -> Residues:
+    @property
+    def description(self) -> str:
+        return f"task {self.name}" if self.name else "the encoder"
+
+    def parse_residues(self, data: Buffer) -> Residues:
         if len(data) != self.size:
             raise FormatError(
-                f"the segment of {name or 'the encoder'} has {len(data)} bytes, expected {self.size}"
+                f"the segment of {self.description} has {len(data)} bytes, expected {self.size}"
             )
         return np.frombuffer(data, self.dtype)
 
 
-def get_segment_formats(
-    layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
-) -> dict[str, SegmentFormat]:
-    """Return the segments of an update that has `tasks`. Each ends with its checksum.
+@dataclass(frozen=True)
+class UpdateCodec:
+    """One round's code. The modular sum of `encode_segment` results decodes to the sum of their values.
 
-    Without a `code`, the encoder's segment has nothing else. Every length is even, because a share consists
-    of pairs of residues, and the checksum must cover all of them to show which share is wrong.
+        codec = UpdateCodec(layout, assignment.code)
+        residues = codec.encode_segment(codec.get_segment(task), flatten_statistics(terms), generator)
+
+    A task's values are its flattened statistics. The encoder's are its weighted coefficients, divided by
+    `compute_ranges`. Without a `code`, the encoder's segment has only its checksum.
     """
-    encoder_format = SegmentFormat(np.dtype("<u1"), CHECKSUM_LENGTH)
-    if code is not None:
-        value_count = reduce_layout(layout, code.subspace).parameter_count
-        encoder_format = SegmentFormat(
-            np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count) + CHECKSUM_LENGTH
+
+    layout: Layout
+    code: UplinkCode | None
+
+    @property
+    def head_size(self) -> int | None:
+        """None if the round trains no head."""
+        return None if self.code is None else self.layout.head_size
+
+    def list_segments(self, tasks: Iterable[str]) -> list[SegmentSpec]:
+        """Return the segments of an update that has `tasks`, the encoder's first."""
+        return [self.get_segment(name) for name in (ENCODER_SEGMENT, *tasks)]
+
+    def get_segment(self, name: str) -> SegmentSpec:
+        if name != ENCODER_SEGMENT:
+            count = get_statistics_dtype(self.head_size).itemsize // FIXED_POINT_TYPE.itemsize
+            return SegmentSpec(name, FIXED_POINT_TYPE, count, count + count % 2 + CHECKSUM_LENGTH)
+        if self.code is None:
+            return SegmentSpec(name, np.dtype("<u1"), 0, CHECKSUM_LENGTH)
+        count = reduce_layout(self.layout, self.code.subspace).parameter_count
+        dtype = np.dtype(f"<u{self.code.bits // 8}")
+        return SegmentSpec(name, dtype, count, get_rotated_length(count) + CHECKSUM_LENGTH)
+
+    def compute_ranges(self, step_scales: Iterable[float]) -> Vector:
+        """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
+        code = self.code
+        assert code is not None, "a round without a code has no coefficients"
+        ranges = [
+            RANGE_FACTOR[code.bits] * rms * scale
+            for rms, scale in zip(code.expected_rms, step_scales, strict=True)
+        ]
+        sizes = [tensor.size for tensor in reduce_layout(self.layout, code.subspace).tensors]
+        return np.repeat(np.array(ranges, np.float32), sizes)
+
+    def measure_segment(self, spec: SegmentSpec, values: Values) -> float:
+        """Return the size of the residues of `values`, before the rounding and the modulus.
+
+        It is the encoder's largest residue, or the sum of the magnitudes of a task's, each rounded up.
+        """
+        _check_values(spec, values)
+        if spec.name != ENCODER_SEGMENT:
+            return float(np.ceil(FIXED_POINT_SCALE * np.abs(values)).sum())
+        if self.code is None:
+            return 0.0
+        peak = float(np.abs(rotate_values(values, sign_seed=self.code.subspace.seed)).max())
+        return peak * (1 << (self.code.bits - 1))
+
+    def encode_segment(self, spec: SegmentSpec, values: Values, generator: np.random.Generator) -> Residues:
+        """Return the residues of `values`, with their checksum. `generator` draws the encoder's rounding."""
+        _check_values(spec, values)
+        residues = np.zeros(0, spec.dtype)
+        if spec.name != ENCODER_SEGMENT:
+            residues = encode_fixed_point(np.pad(values, (0, len(values) % 2)))
+        elif self.code is not None:
+            seed = self.code.subspace.seed
+            residues = encode_rotated(values, sign_seed=seed, dtype=spec.dtype, generator=generator)
+        return append_checksum(residues)
+
+    def decode_sum(self, spec: SegmentSpec, total: Residues) -> Values:
+        """Return the sum of the values of the unmasked segments whose modular sum is `total`."""
+        if spec.name != ENCODER_SEGMENT:
+            return decode_fixed_point(total[: spec.value_count])
+        if self.code is None:
+            return np.zeros(0, np.float32)
+        return decode_rotated(
+            total[:-CHECKSUM_LENGTH], sign_seed=self.code.subspace.seed, value_count=spec.value_count
         )
-    term_count = _count_terms(None if code is None else layout.head_size)
-    return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
-        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count + term_count % 2 + CHECKSUM_LENGTH)
-    )
 
 
-def encode_statistics(values: Doubles) -> Residues:
-    """Return the segment of a task's flattened terms, without its checksum."""
-    return encode_fixed_point(np.pad(values, (0, len(values) % 2)))
-
-
-def decode_statistics(residues: Residues, head_size: int | None) -> TaskStatistics:
-    """Return the terms at the start of a task's segment."""
-    return parse_statistics(decode_fixed_point(residues[: _count_terms(head_size)]), head_size)
-
-
-def _count_terms(head_size: int | None) -> int:
-    return get_statistics_dtype(head_size).itemsize // FIXED_POINT_TYPE.itemsize
+def _check_values(spec: SegmentSpec, values: Values) -> None:
+    if values.shape != (spec.value_count,):
+        raise FormatError(f"{spec.description} has {values.size} values, expected {spec.value_count}")
+    if not np.isfinite(values).all():
+        raise FormatError(f"{spec.description} has a non-finite value")

@@ -10,13 +10,7 @@ from statistics import median_low
 
 import numpy as np
 
-from mtfed.codec.residues import (
-    CHECKSUM_LENGTH,
-    Residues,
-    compute_checksum,
-    decode_rotated,
-    is_within_bound,
-)
+from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, compute_checksum, is_within_bound
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import compute_site_weight
@@ -25,12 +19,12 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
-from mtfed.tasks.statistics import TaskStatistics
+from mtfed.tasks.statistics import TaskStatistics, parse_statistics
 from mtfed.updates.assignments import create_assignment
-from mtfed.updates.encoding import compute_ranges, parse_segments
+from mtfed.updates.encoding import parse_segments
 from mtfed.updates.limits import RANGE_FACTOR, compute_exponent_limit
 from mtfed.updates.ranges import check_range, compute_next_rms, keep_untrained_rms
-from mtfed.updates.segments import Segments, decode_statistics, get_segment_formats
+from mtfed.updates.segments import Segments, UpdateCodec
 
 ReadPayload = Callable[[Receipt], Buffer]
 
@@ -41,12 +35,13 @@ class UpdateSum:
     def __init__(self, layout: Layout, plan: RoundPlan) -> None:
         self.plan = plan
         self._layout = layout
-        formats = get_segment_formats(layout, plan.code, plan.settings.tasks)
+        self._codec = UpdateCodec(layout, plan.code)
         self._segments: Segments = {
-            name: np.zeros(value.length, value.dtype) for name, value in formats.items()
+            spec.name: np.zeros(spec.length, spec.dtype)
+            for spec in self._codec.list_segments(plan.settings.tasks)
         }
         self._receipts: dict[str, Receipt] = {}
-        self._limit_sums = dict.fromkeys(formats, 0)
+        self._limit_sums = dict.fromkeys(self._segments, 0)
         self.out_of_range_sites: set[str] = set()
         """The sites whose unmasked residues exceed their stated bound, or whose bound exceeds its limit."""
         self._step_scales: list[tuple[float, ...]] = []
@@ -84,20 +79,19 @@ class UpdateSum:
         """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
-        task_sums = {
-            task: self._decode_terms(task, self._remove_checksum(task, segments[task])) for task in tasks
-        }
+        task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
+        residues = segments[ENCODER_SEGMENT]
         if is_encoder_withheld:
-            residues = np.zeros_like(segments[ENCODER_SEGMENT][:-CHECKSUM_LENGTH])
+            residues = np.zeros_like(residues)
         else:
-            residues = self._remove_checksum(ENCODER_SEGMENT, segments[ENCODER_SEGMENT])
+            self._verify_checksum(ENCODER_SEGMENT, residues)
         if code is None:
             return RoundSums(
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
         reduced = reduce_layout(layout, code.subspace)
-        check_range(reduced, code, self.plan.settings.training, residues)
-        values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
+        check_range(reduced, code, self.plan.settings.training, residues[:-CHECKSUM_LENGTH])
+        values = self._codec.decode_sum(self._codec.get_segment(ENCODER_SEGMENT), residues)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         weight = weight or 1.0  # Sites that have only untrained tasks send zeros.
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
@@ -110,24 +104,24 @@ class UpdateSum:
                 error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
             ),
             tasks=task_sums,
-            mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
+            mean_delta=values * self._codec.compute_ranges(step_scales) / np.float32(weight),
             step_scales=step_scales,
             expected_rms=next_rms,
         )
 
-    def _remove_checksum(self, name: str, residues: Residues) -> Residues:
+    def _verify_checksum(self, name: str, residues: Residues) -> None:
         """Each update adds 1 to the checksum, so another value shows that masks remain in the sum."""
         count = sum(name in (ENCODER_SEGMENT, *receipt.summary.tasks) for receipt in self._receipts.values())
         if np.any(compute_checksum(residues) != np.array(count).astype(residues.dtype)):
             message = f"the answers do not remove the masks of {name or 'the encoder'}"
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
-        return residues[:-CHECKSUM_LENGTH]
 
     def _decode_terms(self, task: str, residues: Residues) -> TaskStatistics:
-        head_size = self._layout.head_size if self.plan.code else None
-        if not is_within_bound(residues, self._limit_sums[task]):
+        self._verify_checksum(task, residues)
+        if not is_within_bound(residues[:-CHECKSUM_LENGTH], self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
-        return decode_statistics(residues, head_size)
+        values = self._codec.decode_sum(self._codec.get_segment(task), residues)
+        return parse_statistics(values, self._codec.head_size)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:

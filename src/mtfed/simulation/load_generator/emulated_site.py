@@ -36,7 +36,7 @@ from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import Credential, Identity
 from mtfed.updates.encoding import pack_update
-from mtfed.updates.segments import get_segment_formats
+from mtfed.updates.segments import UpdateCodec
 
 _STEP_SCALE = 1e-3
 
@@ -171,10 +171,8 @@ class _EmulatedSite:
         """Draw the residues directly, because encoding a delta would take the CPU that the cluster needs."""
         generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
         layout, code = self._definition.layout, assignment.code
-        formats = get_segment_formats(layout, code, assignment.task_shares)
-        segments = {
-            name: np.zeros(value.length - CHECKSUM_LENGTH, value.dtype) for name, value in formats.items()
-        }
+        specs = UpdateCodec(layout, code).list_segments(assignment.task_shares)
+        segments = {spec.name: np.zeros(spec.length - CHECKSUM_LENGTH, spec.dtype) for spec in specs}
         encoder = segments[ENCODER_SEGMENT]
         segments[ENCODER_SEGMENT] = generator.integers(-1, 2, len(encoder), np.int8).astype(encoder.dtype)
         return pack_update(
