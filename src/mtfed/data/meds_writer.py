@@ -16,11 +16,11 @@ from mtfed.data.labels.dates import DATE_FLAG_COLUMN, encode_date_flags
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.import_records import ETL_NAME
 from mtfed.data.meds.parquet import insert_footer_checksum
-from mtfed.data.meds.reader import ROW_KEY
 from mtfed.storage.files import translate_write_errors
 
 MEDS_VERSION = "0.4.1"
 
+_ROW_KEY = ["subject_id", "prediction_time"]
 _COLUMN_TYPES = {
     "code": pa.string(),
     "split": pa.string(),
@@ -29,9 +29,16 @@ _COLUMN_TYPES = {
 }
 
 
-def write_table(path: Path, table: pl.DataFrame, column_types: Mapping[str, pa.DataType] = {}) -> None:
+def write_table(
+    path: Path,
+    table: pl.DataFrame,
+    column_types: Mapping[str, pa.DataType] = {},
+    *,
+    footer_entries: Mapping[bytes, bytes] = {},
+) -> None:
     """Write each column with its type in `column_types`, if that type can hold all of its values."""
-    footer_entries, table = encode_date_flags(table), table.drop(DATE_FLAG_COLUMN, strict=False)
+    footer_entries = {**footer_entries, **encode_date_flags(table)}
+    table = table.drop(DATE_FLAG_COLUMN, strict=False)
     content = table.to_arrow()
     columns = {name: _cast_column(name, content[name], column_types.get(name)) for name in table.columns}
     with translate_write_errors(path):
@@ -59,7 +66,7 @@ def write_events(directory: Path, events: pl.DataFrame, *, shard_index: int = 0)
 
 
 def write_labels(directory: Path, task: str, labels: pl.DataFrame, *, is_binary: bool) -> None:
-    """Write `ROW_KEY` and `label` under the value column of the task's type. No labels give no file."""
+    """Write `_ROW_KEY` and `label` under the value column of the task's type. No labels give no file."""
     label = pl.col("label")
     value = (
         label.cast(pl.Boolean).alias("boolean_value")
@@ -68,7 +75,7 @@ def write_labels(directory: Path, task: str, labels: pl.DataFrame, *, is_binary:
     )
     if labels.height:
         path = directory / layout.LABELS_DIRECTORY / task / "0.parquet"
-        write_table(path, labels.select(*ROW_KEY, value).sort(ROW_KEY))
+        write_table(path, labels.select(*_ROW_KEY, value).sort(_ROW_KEY))
 
 
 def write_metadata(directory: Path, *, name: str, codes: pl.Series, splits: pl.DataFrame) -> None:

@@ -1,7 +1,6 @@
 """Importing event and label CSV files into a new or an existing MEDS directory."""
 
 import contextlib
-import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -25,7 +24,8 @@ from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.meds.spark_appends import has_naive_appends
 from mtfed.data.meds_writer import write_metadata, write_table
-from mtfed.data.output import check_empty, stage_update
+from mtfed.data.output import check_empty
+from mtfed.data.store.updates import stage_update
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -42,7 +42,8 @@ def import_csv(
     """Write or extend a MEDS directory. After an error, `output_directory` is unchanged."""
     options = options or ImportOptions()
     events_directory = output_directory / layout.EVENTS_DIRECTORY
-    with stage_update(output_directory) as staging, tempfile.TemporaryDirectory(dir=staging) as scratch:
+    with stage_update(output_directory) as update:
+        staging, scratch = update.path, update.scratch_directory
         if not events_directory.exists():
             check_empty(output_directory)
         elif not options.is_append:

@@ -1,5 +1,6 @@
 """The file layout of a MEDS directory."""
 
+import contextlib
 import os
 import re
 from collections import Counter
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from mtfed.data.meds.delta_log import list_current_files, list_partitions
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
+from mtfed.data.store.updates import complete_update
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
 
@@ -72,6 +74,8 @@ def _raise_if_present(error: OSError) -> None:
 
 
 def list_event_files(directory: Path) -> list[Path]:
+    """Every reader starts here, so that none sees a part of an update."""
+    complete_update(directory)
     paths = list_parquet_files(directory / EVENTS_DIRECTORY)
     if not paths:
         raise DataError(f"{directory} is not a MEDS directory: it has no {EVENTS_DIRECTORY}/**/*.parquet")
@@ -173,10 +177,12 @@ def compute_label_fingerprint(directory: Path, task: str) -> str:
 
 
 def _describe_files(directory: Path, paths: list[Path]) -> list[tuple[bytes, int, int]]:
-    return [
-        (os.fsencode(path.relative_to(directory)), (status := path.stat()).st_size, status.st_mtime_ns)
-        for path in paths
-    ]
+    entries = []
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # An update has removed it since it was listed.
+            status = path.stat()
+            entries.append((os.fsencode(path.relative_to(directory)), status.st_size, status.st_mtime_ns))
+    return entries
 
 
 def list_excluded_tasks(directory: Path, policy: ReadPolicy) -> list[str]:

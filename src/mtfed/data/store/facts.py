@@ -17,6 +17,8 @@ OFFSET_ORIGIN = datetime(2000, 1, 1)
 
 INSTANT, DATE, MONTH, YEAR, OFFSET, NO_TIME = "instant", "date", "month", "year", "offset", "none"
 """The values of `time_kind`. An `INSTANT` was written with a time of day, which may be 00:00."""
+EXACT = "exact"
+"""An `INSTANT` that is literal even at 00:00 or on a placeholder date."""
 PERIOD_LENGTHS = {DATE: "1d", MONTH: "1mo", YEAR: "1y"}
 
 EVENT_FACTS = pl.Schema(

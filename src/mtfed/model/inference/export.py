@@ -29,7 +29,7 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
-from mtfed.data.output import create_staging_directory
+from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.base import (
     Count,
     Digest,

@@ -1,0 +1,241 @@
+"""Writing a batch, and applying it to the MEDS files. Memory holds one group of shards."""
+
+import io
+import shutil
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.meds.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY
+from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.meds_writer import write_table
+from mtfed.data.store import batches
+from mtfed.data.store.facts import EventSource
+from mtfed.data.store.shards import (
+    Shard,
+    ShardSet,
+    complete_event_rows,
+    concatenate_rows,
+    get_time_column,
+    read_shard,
+    write_shard,
+)
+from mtfed.data.store.updates import Update
+from mtfed.protocol.base import format_json
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.storage.files import translate_write_errors
+
+GROUP_ROW_COUNT = 2_000_000
+_SPOOL_ROW_GROUP_SIZE = 16_384
+_THREAD_COUNT = 4
+_SOURCE_LABEL_COLUMNS = ("utc_offset_seconds", "source_index", "source_line")
+
+
+@dataclass
+class ChangeCounts:
+    added_row_count: int = 0
+    replaced_row_count: int = 0
+    """The stored rows that added rows with the same key replaced."""
+    unchanged_row_count: int = 0
+    """The imported rows that were stored already."""
+
+
+Merger = Callable[[Sequence[Shard], pl.DataFrame], tuple[pl.Series, pl.DataFrame]]
+"""It takes the stored and the new rows of some subjects. It returns the indexes of the replaced rows, which
+count through all of the shards, and the rows to add."""
+
+
+def add_all_rows(stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
+    return pl.Series(dtype=pl.get_index_type()), rows
+
+
+def write_batch(
+    update: Update, events: EventSource, labels: Mapping[str, Iterable[pl.DataFrame]], *, number: int
+) -> None:
+    """Stage a batch that replaces no row. `labels` has the frames of `LABEL_FACTS` of each task."""
+    writer, event_shards = BatchWriter(update, number), ShardSet(update, EVENTS_DIRECTORY)
+    writer.write_rows(event_shards, events.iterate_events())
+    for task, frames in labels.items():
+        writer.write_rows(ShardSet(update, f"{LABELS_DIRECTORY}/{task}"), frames)
+    writer.write_record()
+
+
+def write_scratch_file(path: Path, rows: pl.DataFrame) -> None:
+    """Polars would report a full disk as an error of its own, without the path."""
+    content = io.BytesIO()
+    rows.write_parquet(content, compression="lz4", row_group_size=_SPOOL_ROW_GROUP_SIZE)
+    with translate_write_errors(path):
+        path.write_bytes(content.getbuffer())
+
+
+class BatchWriter:
+    def __init__(
+        self, update: Update, number: int, report_progress: ProgressCallback = ignore_progress
+    ) -> None:
+        self.update, self.number, self._report_progress = update, number, report_progress
+        self._name = batches.format_batch_name(number)
+        self._subject_ids = [pl.Series("subject_id", dtype=pl.Int64)]
+
+    def write_rows(
+        self, shards: ShardSet, frames: Iterable[pl.DataFrame], merge_rows: Merger = add_all_rows
+    ) -> ChangeCounts:
+        """Apply `frames`, which have `EVENT_FACTS` or `LABEL_FACTS`, to `shards`. Call it once for each."""
+        if shards.name == EVENTS_DIRECTORY:
+            frames = (complete_event_rows(frame, self.number) for frame in frames)
+        paths, subjects = self._spool_frames(frames)
+        changes = ChangeCounts()
+        if paths:
+            assignments = shards.assign_shards(subjects)
+            groups = _group_subjects(assignments, subjects)
+            for path in paths if groups["group"].n_unique() > 1 else ():
+                rows = pl.read_parquet(path.read_bytes()).join(groups, "subject_id", maintain_order="left")
+                write_scratch_file(path, rows.sort("group", maintain_order=True))
+            parts = assignments.join(groups, "subject_id", maintain_order="left").partition_by("group")
+            for index, part in enumerate(parts):
+                scans = [pl.scan_parquet(path, glob=False) for path in paths]
+                if len(parts) > 1:
+                    scans = [scan.filter(group=part["group"][0]).drop("group") for scan in scans]
+                rows = pl.concat(scans, how="diagonal_relaxed").collect()
+                self._merge_group(shards, part, rows, merge_rows, changes)
+                self._report_progress(f"Writing {shards.name}", index + 1, len(parts))
+        for path in paths:
+            path.unlink()
+        shards.write_index()
+        return changes
+
+    def write_file(self, name: str, content: bytes) -> None:
+        """Replace a small file, such as the mapping, so that `undo_batch` can restore it."""
+        if (path := self.update.directory / name).exists():
+            if (stored_content := path.read_bytes()) == content:
+                return
+            self.update.write_file(f"{self._name}/{batches.REPLACED_DIRECTORY}/{name}", stored_content)
+        self.update.write_file(f"{self._name}/{batches.ADDED_DIRECTORY}/{name}", content)
+        self.update.write_file(name, content)
+
+    def extend_table(self, name: str, rows: pl.DataFrame, key: Sequence[str]) -> None:
+        """Add those `rows` to the metadata table `name` whose `key` it lacks."""
+        stored = rows.clear()
+        if path := self.update.find_file(name):
+            with translate_errors(path):
+                file = ParquetReader(path)
+                frames = file.iterate_batches(list(file.column_types))
+                stored = pl.concat([stored, *frames], how="diagonal_relaxed")
+                rows = rows.join(
+                    stored.select(key).cast(rows.select(key).schema), key, "anti", maintain_order="left"
+                )
+        if rows.height:
+            write_table(self.update.stage_file(name), pl.concat([stored, rows], how="diagonal_relaxed"))
+            write_table(self._stage_part(batches.ADDED_DIRECTORY, name), rows.select(key))
+
+    def write_record(
+        self, sources: Sequence[batches.SourceRecord] = (), *, has_offsets: bool | None = None
+    ) -> None:
+        record = batches.BatchRecord(
+            number=self.number, created_at=datetime.now(UTC), sources=tuple(sources), has_offsets=has_offsets
+        )
+        self.update.write_file(f"{self._name}/{batches.RECORD_FILE}", format_json(record))
+        subject_ids = pl.concat(self._subject_ids).unique().sort()
+        write_table(self.update.stage_file(f"{self._name}/{batches.SUBJECTS_FILE}"), subject_ids.to_frame())
+
+    def _stage_part(self, kind: str, name: str) -> Path:
+        return self.update.stage_file(f"{self._name}/{kind}/{name}")
+
+    def _spool_frames(self, frames: Iterable[pl.DataFrame]) -> tuple[list[Path], pl.DataFrame]:
+        """Return the scratch files, and the `row_count` of each `subject_id`.
+
+        The subjects are in the order of their last time, so that the current patients share few shards.
+        """
+        paths, tables = list[Path](), list[pl.DataFrame]()
+        for rows in _combine_frames(frames):
+            paths.append(self.update.scratch_directory / f"spool_{len(paths)}.parquet")
+            write_scratch_file(paths[-1], rows)
+            time = pl.col(get_time_column(rows.columns))
+            counts = rows.group_by("subject_id").agg(row_count=pl.len().cast(pl.Int64), time=time.max())
+            tables = [
+                pl.concat([*tables, counts]).group_by("subject_id").agg(pl.sum("row_count"), pl.max("time"))
+            ]
+        return paths, tables[0].sort("time", "subject_id") if tables else pl.DataFrame()
+
+    def _merge_group(
+        self,
+        shards: ShardSet,
+        assignments: pl.DataFrame,
+        rows: pl.DataFrame,
+        merge_rows: Merger,
+        changes: ChangeCounts,
+    ) -> None:
+        names = assignments["name"].unique(maintain_order=True).to_list()
+        is_affected = pl.col("subject_id").is_in(assignments["subject_id"].implode()).fill_null(False)
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            stored = dict(zip(names, executor.map(shards.read_shard, names), strict=True))
+            affected = [
+                Shard(shard.rows.filter(is_affected), shard.column_types) for shard in stored.values()
+            ]
+            replaced_indexes, added = merge_rows(affected, rows)
+            changes.added_row_count += added.height
+            changes.replaced_row_count += len(replaced_indexes)
+            changes.unchanged_row_count += rows.height - added.height
+            self._subject_ids.append(added["subject_id"].unique())
+            primary_names = assignments.filter("is_primary").select("subject_id", shard_name="name")
+            parts = added.join(primary_names, "subject_id", maintain_order="left").partition_by(
+                "shard_name", as_dict=True, include_key=False
+            )
+            futures, start = [], 0
+            for (name, shard), part in zip(stored.items(), affected, strict=True):
+                position = is_affected.cum_sum().cast(pl.Int64) + (start - 1)
+                is_replaced = is_affected & position.is_in(replaced_indexes.cast(pl.Int64).implode())
+                arguments = (shards, name, shard, is_replaced, parts.get((name,), added.clear()))
+                futures.append(executor.submit(self._change_shard, *arguments))
+                start += part.rows.height
+            # One file for all stored shards keeps the number of a batch's files small.
+            if appended := [rows for future in futures if (rows := future.result()).height]:
+                name = f"{shards.name}/appended_{assignments['group'][0]}.parquet"
+                write_shard(self._stage_part(batches.ADDED_DIRECTORY, name), Shard(pl.concat(appended), {}))
+
+    def _change_shard(
+        self, shards: ShardSet, name: str, shard: Shard, is_replaced: pl.Expr, added: pl.DataFrame
+    ) -> pl.DataFrame:
+        """Return those `added` rows that the batch does not hold yet."""
+        if (replaced := shard.rows.filter(is_replaced)).height:
+            self._subject_ids.append(replaced["subject_id"].unique())
+            path = self._stage_part(batches.REPLACED_DIRECTORY, name)
+            if path.exists():  # A subject of an earlier group was also in this shard.
+                replaced = concatenate_rows(read_shard(path).rows, replaced)
+            write_shard(path, Shard(replaced, shard.column_types))
+        elif not added.height:
+            return added
+        is_label = shards.name != EVENTS_DIRECTORY
+        rows = added.drop(_SOURCE_LABEL_COLUMNS, strict=False) if is_label else added
+        rows = concatenate_rows(shard.rows.remove(is_replaced), rows) if shard.rows.height else rows
+        shards.write_shard(name, Shard(rows, shard.column_types))
+        if shard.rows.height or is_label:
+            return added
+        with translate_write_errors(path := self._stage_part(batches.ADDED_DIRECTORY, name)):
+            shutil.copyfile(self.update.path / name, path)
+        return added.clear()
+
+
+def _combine_frames(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    buffered: list[pl.DataFrame] = []
+    for frame in frames:
+        buffered += [frame] if frame.height else []
+        if sum(rows.height for rows in buffered) >= GROUP_ROW_COUNT // 2:
+            yield pl.concat(buffered, how="diagonal_relaxed")
+            buffered = []
+    if buffered:
+        yield pl.concat(buffered, how="diagonal_relaxed")
+
+
+def _group_subjects(assignments: pl.DataFrame, subjects: pl.DataFrame) -> pl.DataFrame:
+    """Return each subject's `group`. Its primary shards have about `GROUP_ROW_COUNT` stored and new rows."""
+    primary = assignments.filter("is_primary").join(
+        subjects, "subject_id", suffix="_new", maintain_order="left"
+    )
+    size = pl.first("row_count") + pl.sum("row_count_new")
+    sizes = primary.group_by("name", maintain_order=True).agg(size=size)
+    groups = sizes.select("name", group=(pl.col("size").cum_sum() - pl.col("size")) // GROUP_ROW_COUNT)
+    return primary.join(groups, "name", maintain_order="left").select("subject_id", "group")

@@ -1,0 +1,214 @@
+"""The files of a MEDS directory's events, or of one task's labels, and which subjects each has.
+
+A shard is small, so that changing one subject takes a time that does not depend on the directory's size.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+
+from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
+from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.meds_writer import write_table
+from mtfed.data.store.facts import DATE, EVENT_FACTS, NO_TIME, TIME_TYPE, select_event_time
+from mtfed.data.store.label_kinds import encode_label_kinds, read_label_kinds
+from mtfed.data.store.updates import Update
+from mtfed.protocol.errors import DataError
+
+SHARD_ROW_COUNT = 200_000
+INDEX_DIRECTORY = "batches/index"
+"""A cache. A shard whose size or modification time differs from its entry is read again."""
+
+_FILE_SCHEMA = pl.Schema({"name": pl.String, "size": pl.Int64, "modification_time_ns": pl.Int64})
+_CONTENT_SCHEMA = pl.Schema({"row_count": pl.Int64, "has_times": pl.Boolean, "zone": pl.String})
+_INDEX_SCHEMA = pl.Schema({**_FILE_SCHEMA, **_CONTENT_SCHEMA, "subject_id": pl.Int64()})
+_NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
+
+
+@dataclass(frozen=True)
+class Shard:
+    rows: pl.DataFrame
+    """Times with a zone are in UTC. A column of type DATE has become times and their `time_kind`."""
+    column_types: Mapping[str, pa.DataType]
+    """Those of the file. A new shard has only that of its time column."""
+
+    @property
+    def zone(self) -> str | None:
+        return getattr(self.column_types.get(get_time_column(self.column_types)), "tz", None)
+
+
+def get_time_column(columns: Iterable[str]) -> str:
+    return "time" if "code" in columns or "prediction_time" not in columns else "prediction_time"
+
+
+def read_shard(path: Path) -> Shard:
+    file = ParquetReader(path)
+    name = get_time_column(file.column_types)
+    with translate_errors(path):
+        rows = pl.concat(file.iterate_batches(list(dict.fromkeys([*file.column_types, name]))))
+        has_dates = rows[name].dtype == pl.Date
+        if name == "prediction_time":
+            rows = rows.with_columns(read_label_kinds(file, rows))
+        elif has_dates:
+            kind = pl.when(pl.col(name).is_null()).then(pl.lit(NO_TIME)).otherwise(pl.lit(DATE))
+            no_offset = pl.lit(None, pl.Int32)
+            facts = {"local_time": pl.col(name).cast(TIME_TYPE), "time_kind": kind}
+            rows = rows.with_columns(**facts, utc_offset_seconds=no_offset).with_columns(select_event_time())
+        if rows[name].dtype != pl.Datetime("ns"):
+            rows = rows.cast({name: TIME_TYPE})
+    return Shard(rows, file.column_types)
+
+
+def write_shard(path: Path, shard: Shard) -> None:
+    """Sort the rows. Keep the stored time zone, and each stored type that can hold its column."""
+    name, types = get_time_column(shard.rows.columns), dict(shard.column_types)
+    rows = shard.rows.sort("subject_id", name, maintain_order=True)
+    time_type = types.get(name, pa.null())
+    types[name] = pa.timestamp(getattr(time_type, "unit", "us"), shard.zone)
+    if pa.types.is_date(time_type) and rows["time_kind"].is_in([DATE, NO_TIME]).fill_null(False).all():
+        start_time = rows["local_time" if name == "time" else name]
+        if (start_time.dt.truncate("1d") == start_time).all():
+            rows, types[name] = rows.with_columns(start_time.dt.date().alias(name)), time_type
+    if name == "time":
+        write_table(path, rows, types)
+    else:
+        write_table(path, rows.drop("time_kind"), types, footer_entries=encode_label_kinds(rows))
+
+
+def concatenate_rows(stored: pl.DataFrame, added: pl.DataFrame) -> pl.DataFrame:
+    """Keep the nanoseconds of `stored`, if their range holds the `added` times."""
+    name = get_time_column(added.columns)
+    if name in stored and added[name].is_between(*_NANOSECOND_RANGE).all():
+        added = added.cast({name: stored[name].dtype})
+    return pl.concat([stored, added], how="diagonal_relaxed")
+
+
+class ShardSet:
+    """The files under the directory `name`, such as `data` or `labels/sepsis`, as `update` changes them."""
+
+    def __init__(self, update: Update, name: str) -> None:
+        self.name, self._update = name, update
+        self._time_column = "time" if name == EVENTS_DIRECTORY else "prediction_time"
+        self._index_name = f"{INDEX_DIRECTORY}/{name}.parquet"
+        paths = list_parquet_files(update.directory / name)
+        self._refuse_table_formats(paths)
+        names = [path.relative_to(update.directory).as_posix() for path in paths]
+        self._names = {name for name in names if update.find_file(name)}
+        self._stored_index = _INDEX_SCHEMA.to_frame()
+        if path := update.find_file(self._index_name):
+            try:
+                self._stored_index = read_table(path, _INDEX_SCHEMA)
+            except DataError:
+                update.remove_file(self._index_name)
+        self.index = self._refresh_index(self._stored_index)
+        """One row of `_INDEX_SCHEMA` for each subject of each shard, before the update."""
+        self._written_entries: dict[str, pl.DataFrame] = {}
+        zones = self.index.filter("has_times")["zone"].drop_nulls().unique(maintain_order=True)
+        self.zone: str | None = min(zones, key=lambda zone: zone == "UTC", default=None)
+        """The time zone of the stored time columns, and so of a new shard."""
+
+    def assign_shards(self, row_counts: pl.DataFrame) -> pl.DataFrame:
+        """Return the `name`, stored `row_count` and `is_primary` of the shards of each `subject_id`.
+
+        A stored subject keeps its shards, and its new rows go to the primary one. New subjects fill the
+        last numbered shard and then new ones, in the order of `row_counts`.
+        """
+        stems = (name.removeprefix(f"{self.name}/").removesuffix(".parquet") for name in self._names)
+        last_number = max((int(stem) for stem in stems if stem.isdecimal()), default=0)
+        last_entries = self.index.filter(name=f"{self.name}/{last_number}.parquet")
+        start = min(last_entries["row_count"].first() or 0, SHARD_ROW_COUNT)
+        count = pl.col("row_count").cast(pl.Int64)
+        number = last_number + (count.cum_sum() - count + start) // SHARD_ROW_COUNT
+        new_subjects = row_counts.join(self.index, "subject_id", "anti", maintain_order="left").select(
+            "subject_id", name=pl.concat_str(pl.lit(f"{self.name}/"), number, pl.lit(".parquet"))
+        )
+        stored_counts = self.index.select("name", "row_count").unique()
+        stored_subjects = self.index.join(row_counts, "subject_id", "semi", maintain_order="left")
+        return (
+            pl.concat([stored_subjects.select(new_subjects.columns), new_subjects])
+            .join(stored_counts, "name", "left", maintain_order="left")
+            .with_columns(
+                pl.col("row_count").fill_null(0), is_primary=pl.col("subject_id").is_first_distinct()
+            )
+        )
+
+    def read_shard(self, name: str) -> Shard:
+        if (path := self._update.find_file(name)) and (ParquetReader(path).row_count):
+            shard = read_shard(path)
+            if shard.zone or not self.zone or (self.index.filter("has_times", name=name, zone=None).height):
+                return shard
+            return Shard(shard.rows, {**shard.column_types, **self._create_time_types()})
+        return Shard(pl.DataFrame(schema={"subject_id": pl.Int64}), self._create_time_types())
+
+    def write_shard(self, name: str, shard: Shard) -> None:
+        """Stage `shard`, or the removal of its file if it has no rows. Threads may write different shards."""
+        if not shard.rows.height:
+            self._update.remove_file(name)
+            self._written_entries[name] = _INDEX_SCHEMA.to_frame()
+            return
+        write_shard(self._update.stage_file(name), shard)
+        self._written_entries[name] = self._describe_shard(name, shard.rows, shard.zone)
+
+    def write_index(self) -> None:
+        kept = self.index.remove(pl.col("name").is_in(list(self._written_entries)))
+        index = pl.concat([kept, *(entries for _, entries in sorted(self._written_entries.items()))])
+        if not index.height:
+            self._update.remove_file(self._index_name)
+        elif not index.equals(self._stored_index):
+            write_table(self._update.stage_file(self._index_name), index)
+
+    def _create_time_types(self) -> dict[str, pa.DataType]:
+        return {self._time_column: pa.timestamp("us", self.zone)}
+
+    def _refuse_table_formats(self, paths: list[Path]) -> None:
+        directory = self._update.directory / self.name
+        files = [ParquetReader(path) for path in {path.parent: path for path in paths}.values()]
+        if (directory / "_delta_log").exists() or any(file.is_in_delta_table for file in files):
+            raise DataError(f"{directory} is a Delta Lake table; change its rows with a Delta Lake tool")
+        if file := next((file for file in files if file.partition_values), None):
+            raise DataError(
+                f"{directory} is partitioned by {', '.join(file.partition_values)}; change its rows with the "
+                "tool that wrote it"
+            )
+
+    def _refresh_index(self, index: pl.DataFrame) -> pl.DataFrame:
+        files = pl.DataFrame(map(self._describe_file, sorted(self._names)), _FILE_SCHEMA, orient="row")
+        index = index.join(files, files.columns, "semi", maintain_order="left")
+        tables = [index]
+        for name in sorted(self._names - set(index["name"].unique())):
+            file = ParquetReader(self._update.find_file(name) or Path(name))
+            columns, time = ["subject_id", self._time_column], pl.col(self._time_column)
+            batches = (
+                batch.drop_nulls("subject_id").group_by("subject_id").agg(time.max())
+                for batch in file.iterate_batches(columns)
+            )
+            if file.row_count:
+                entries = self._describe_shard(name, pl.concat(batches), file.get_zone(self._time_column))
+                tables.append(entries.with_columns(row_count=pl.lit(file.row_count, pl.Int64)))
+        return pl.concat(tables)
+
+    def _describe_file(self, name: str) -> tuple[str, int, int]:
+        status = (self._update.find_file(name) or Path(name)).stat()
+        return name, status.st_size, status.st_mtime_ns
+
+    def _describe_shard(self, name: str, rows: pl.DataFrame, zone: str | None) -> pl.DataFrame:
+        values = (*self._describe_file(name), rows.height, bool(rows[self._time_column].count()), zone)
+        entry = pl.DataFrame([(*values, 0)], _INDEX_SCHEMA, orient="row").drop("subject_id")
+        return entry.join(rows.select(pl.col("subject_id").drop_nulls().unique().sort()), how="cross")
+
+
+def complete_event_rows(rows: pl.DataFrame, batch_number: int) -> pl.DataFrame:
+    """Give the `rows` of an `EventSource` the columns of an event file, with those of MEDS first."""
+    facts = (pl.col(name) if name in rows else pl.lit(None) for name in EVENT_FACTS)
+    rows = rows.with_columns(
+        fact.cast(data_type).alias(name)
+        for fact, (name, data_type) in zip(facts, EVENT_FACTS.items(), strict=True)
+    ).with_columns(batch=pl.lit(batch_number, pl.Int32))
+    if "time" not in rows:
+        rows = rows.with_columns(select_event_time())
+    names = ["subject_id", "time", "code", "numeric_value", "text_value", "unit", *EVENT_FACTS, *rows.columns]
+    return rows.select(list(dict.fromkeys(names)))
