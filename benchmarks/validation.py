@@ -12,14 +12,13 @@ from pathlib import Path
 import numpy as np
 
 from mtfed.data.dataset import load_site_dataset
-from mtfed.learning.metrics import summarize_validation
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.export import Export, load_export
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationSummary
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
 SEED_COUNT = 50
@@ -49,7 +48,7 @@ def summarize_sites(task: TaskSettings, sites: SiteRows, seed: int | None) -> Va
         terms = create_statistics(None)
         add_validation_terms(terms, create_validation_report(task, *rows, noise_key=key), "", None)
         flatten_statistics(total)[:] += flatten_statistics(terms)
-    summary = summarize_validation(task, total, coverage=1)
+    summary = create_task_type(task).summarize_validation(total, coverage=1)
     assert summary is not None
     return summary
 

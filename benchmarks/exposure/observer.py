@@ -17,7 +17,7 @@ from benchmarks.exposure.recording import Contribution, RoundRecord
 from mtfed.codec import compute_training_encoder, get_training_head
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
@@ -58,8 +58,8 @@ class Observer:
             np.full(len(self.candidates), design.target_labels[task]),
             design.population.labels[task][design.reference],
         ]
-        self._task_type = create_task_type(rounds[0].directives[task].tasks[task])
-        self._targets = self._task_type.scale_labels(torch.from_numpy(labels).float())
+        self._task_loss = create_task_loss(rounds[0].directives[task].tasks[task])
+        self._targets = self._task_loss.scale_labels(torch.from_numpy(labels).float())
 
     def score_round(self, index: int) -> RoundScores:
         record, task = self._rounds[index], self._task
@@ -114,7 +114,7 @@ class Observer:
 
     def _compute_errors(self, record: RoundRecord, embeddings: Tensor) -> Tensor:
         head = torch.tensor(get_training_head(self._encoder.layout, record.base, self._task))
-        return self._task_type.compute_gradients(embeddings @ head[:-1] + head[-1], self._targets)
+        return self._task_loss.compute_gradients(embeddings @ head[:-1] + head[-1], self._targets)
 
     def _predict_sums(self, record: RoundRecord) -> Contribution:
         with self._encoder.bind_parameters(

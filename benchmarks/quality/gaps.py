@@ -12,8 +12,8 @@ from safetensors.numpy import load_file, save_file
 from benchmarks.quality.cohort import Cohort, Scores
 from benchmarks.quality.scoring import Outputs
 from mtfed.model.comparison.confidence_intervals import compare_outputs
-from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 
 FEW_POSITIVE_COUNT = 100
 """A task with fewer positive test rows may miss its target by the standard error."""

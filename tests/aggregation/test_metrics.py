@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import add_validation_terms
+from mtfed.tasks import create_task_type
 from tests.aggregation.federation import SITE_IDS, Federation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
 

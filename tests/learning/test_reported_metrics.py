@@ -11,7 +11,6 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.learning.ranking import VersionRanking
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import validate_model
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import CycleReason, TaskSettings
@@ -19,6 +18,7 @@ from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.validation import TaskValidation
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
+from mtfed.tasks import create_task_type
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,

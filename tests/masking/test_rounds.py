@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.metrics import summarize_validation
 from mtfed.protocol.base import decode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import ClassCounts
@@ -17,6 +16,7 @@ from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
@@ -194,7 +194,9 @@ def test_the_standard_errors_of_an_unmasked_round_count_no_shared_noise(tmp_path
 
     summary = federation.run_round(transform_result=add_terms).heads["days"].parent_validation
     exact, noisy = (
-        summarize_validation(TASKS["days"], total, coverage=1, is_masked=is_masked).score_standard_error
+        create_task_type(TASKS["days"])
+        .summarize_validation(total, coverage=1, is_masked=is_masked)
+        .score_standard_error
         for is_masked in (False, True)
     )
     assert summary.score_standard_error == pytest.approx(exact, rel=1e-4) and noisy > 1.01 * exact

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.learning.metrics import summarize_validation
-from mtfed.model.training.validation import NOISE_SCALES, add_shared_noise
+from mtfed.model.training.validation import add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
+from mtfed.tasks import TASK_TYPES, create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
@@ -97,8 +97,11 @@ def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(
         terms = total.copy()
         for site in range(24):
             add_shared_noise(terms, task, "report", key=bytes([draw, site] * 16), site_count=site_count)
-        scores.append(summarize_validation(task, terms, coverage=1).score)
-    added_variance = stated_error**2 - summarize_validation(task, total, coverage=1).score_standard_error ** 2
+        scores.append(create_task_type(task).summarize_validation(terms, coverage=1).score)
+    added_variance = (
+        stated_error**2
+        - create_task_type(task).summarize_validation(total, coverage=1).score_standard_error ** 2
+    )
     assert np.var(scores) < added_variance < 4 * np.var(scores)
 
 
@@ -122,5 +125,9 @@ def test_a_site_without_a_report_adds_its_share_of_the_noise(cause, sites, tmp_p
             transform_result=lambda _, result: reports.append(result.tasks["days"]["validation"]) or result,
         )
     assert not any(report["site_count"] for report in reports)
-    noise = [report[name] / scale for report in reports for name, scale in NOISE_SCALES["regression"].items()]
+    noise = [
+        report[name] / scale
+        for report in reports
+        for name, scale in TASK_TYPES["regression"].validation_noise_scales.items()
+    ]
     assert np.std(noise) == pytest.approx(2 / np.sqrt(plan.reporting_site_counts["days"]), rel=0.3)

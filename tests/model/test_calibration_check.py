@@ -8,7 +8,7 @@ from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.calibration_check import compare_means
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import define_federation
@@ -50,7 +50,7 @@ def test_only_a_large_and_significant_error_is_reported(
         load_encoder(definition, device="cpu"),
         Model(model.encoder, {"task": head}),
         "task",
-        create_task_type(task),
+        create_task_loss(task),
         SiteDataset.split_at(rows, rows.row_count // 2),
     )
     assert (comparison.mean_prediction, comparison.mean_label) == pytest.approx((prediction, mean_label))

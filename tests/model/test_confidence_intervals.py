@@ -5,8 +5,8 @@ import pytest
 
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import compare_outputs
-from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 from tests.model.training_setup import BINARY, TASKS, create_dataset, create_site_dataset, define_federation
 
 

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 import mtfed
 from mtfed.codec import hash_model
 from mtfed.model.inference.export import export_model, load_export
-from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError, FormatError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from mtfed.site.configuration import Policy
+from mtfed.tasks import create_task_type
 from tests.support.commands import invoke_successfully
 
 STALE_TASK = "pulmonary_embolism"

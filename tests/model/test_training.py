@@ -10,12 +10,12 @@ import torch
 
 from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.metrics import summarize_validation
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, RowSampler
 from mtfed.protocol.learning import TaskState
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import BIAS_INPUT, SUBJECT_BOUND, flatten_statistics
 from tests.model.training_setup import (
     TASKS,
@@ -245,7 +245,7 @@ def test_reports_describe_the_base_version(trained):
     definition, trainer, model = trained
     expected = evaluate_model(definition, model, TASKS, create_site_dataset().validation)
     for name, terms in train_round(trainer, model).tasks.items():
-        summary = summarize_validation(TASKS[name], terms, coverage=1)
+        summary = create_task_type(TASKS[name]).summarize_validation(terms, coverage=1)
         assert (summary.auroc, summary.r2) == pytest.approx((expected[name].auroc, expected[name].r2))
 
 

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from mtfed.model.metrics import compute_curve_areas, count_pairs
 from mtfed.model.training.sampling import SUBJECT_WEIGHT_FACTOR
 from mtfed.model.training.validation import create_validation_report
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.validation import SUM_NAMES, ValidationReport
+from mtfed.tasks.metrics import compute_curve_areas, count_pairs
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
 
 

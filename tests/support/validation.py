@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from mtfed.learning.metrics import summarize_validation
 from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
 BINARY = TaskSettings(type="binary")
@@ -38,4 +38,4 @@ def summarize_reports(task, reports):
     for report in reports:
         add_validation_terms(terms := create_statistics(None), report, "", None)
         flatten_statistics(total)[:] += flatten_statistics(terms)
-    return summarize_validation(task, total, coverage=1.0)
+    return create_task_type(task).summarize_validation(total, coverage=1.0)

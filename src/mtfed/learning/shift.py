@@ -9,9 +9,9 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from mtfed.learning.metrics import summarize_validation
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation, ValidationScope
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import TaskStatistics
 
 _SHIFT_FRACTION = 0.02
@@ -48,8 +48,7 @@ def advance_validations(
                 for site_id, counts in plan.noisy_counts.items()
             )
             share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
-            if summary := summarize_validation(
-                settings,
+            if summary := create_task_type(settings).summarize_validation(
                 terms,
                 coverage=_count_reported_subjects(terms, subject_counts) / total_count,
                 is_masked=plan.masking is not None,

@@ -12,11 +12,11 @@ from torch.utils.dlpack import from_dlpack
 from mtfed.codec import Model, Vector, get_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
-from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.tasks import create_task_type
 
 INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000

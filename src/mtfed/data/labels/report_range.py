@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from mtfed.data.features.arrays import Dataset
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 
 REPORTED_VALUE_LIMIT = 5.0
 """A report clips standardized labels and predictions to this magnitude, which bounds a subject's term."""
@@ -18,7 +19,7 @@ _MINIMUM_CLIPPED_SUBJECT_COUNT = 3
 
 def count_clipped_subjects(dataset: Dataset, name: str, task: TaskSettings) -> int:
     """Return the number of subjects that have a label of task `name` beyond the range."""
-    if task.type != "regression":
+    if not create_task_type(task).is_continuous:
         return 0
     return len(np.unique(dataset.subject_ids[_find_clipped_rows(dataset, name, task)]))
 
@@ -27,7 +28,7 @@ def find_unreportable_tasks(training: Dataset, tasks: Mapping[str, TaskSettings]
     """Return a message for each regression task whose metrics would mostly measure the clipping."""
     messages = {}
     for name, task in tasks.items():
-        if task.type != "regression" or name not in training.labels:
+        if not create_task_type(task).is_continuous or name not in training.labels:
             continue
         clipped_count = np.count_nonzero(_find_clipped_rows(training, name, task))
         count = np.count_nonzero(~np.isnan(training.labels[name]))

@@ -10,6 +10,7 @@ from mtfed.data.features.arrays import Dataset
 from mtfed.data.meds.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 
 STANDARDIZED_LABEL_LIMIT = 20.0
 """Training clips standardized labels to this magnitude, so that an impossible one does not destabilize it."""
@@ -66,7 +67,8 @@ def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) ->
     messages = {
         name: message
         for name in filter(tasks.__contains__, dataset.labels)
-        if tasks[name].type == "regression" and (message := _describe_mismatch(dataset, name, tasks[name]))
+        if create_task_type(tasks[name]).is_continuous
+        and (message := _describe_mismatch(dataset, name, tasks[name]))
     }
     return messages | find_conflicting_units(dataset.label_units, tasks)
 
@@ -76,7 +78,7 @@ def find_narrow_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> di
     messages = {}
     for name in filter(tasks.__contains__, dataset.labels):
         values = dataset.labels[name][~np.isnan(dataset.labels[name])].astype(np.float64)
-        is_unscaled = tasks[name].type == "regression" and tasks[name].std == 1
+        is_unscaled = create_task_type(tasks[name]).is_continuous and tasks[name].std == 1
         if is_unscaled and len(values) > 1 and values.std() < _MINIMUM_BUDGET_STD:
             messages[name] = (
                 f"its labels have the standard deviation {values.std():.2g}, but the task has std = 1. Under "
@@ -92,7 +94,7 @@ def find_conflicting_units(units: Mapping[str, str], tasks: Mapping[str, TaskSet
         name: f"its labels have the unit {unit!r}, but the task has {task.unit!r}; convert the labels"
         for name, unit in units.items()
         if (task := tasks.get(name))
-        and task.type == "regression"
+        and create_task_type(task).is_continuous
         and _has_stated_units(unit, task)
         and normalize_unit(unit) != normalize_unit(task.unit or None)
     }

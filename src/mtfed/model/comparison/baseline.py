@@ -19,7 +19,7 @@ from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.evaluation import compute_outputs, gather_features, limit_threads
 from mtfed.model.inference.recalibration import fit_offset
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
@@ -74,7 +74,7 @@ class LocalBaseline:
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
-        self._task_types = {name: create_task_type(settings) for name, settings in tasks.items()}
+        self._task_losses = {name: create_task_loss(settings) for name, settings in tasks.items()}
         self._dataset = dataset
         self._best_checkpoints: dict[str, _Checkpoint] = {}
         if isinstance(self._encoder.module, BuiltinEncoder):
@@ -83,7 +83,7 @@ class LocalBaseline:
             self._initial_model = create_initial_snapshot(load_encoder(definition, device="cpu"))
 
     def train_models(self, report_progress: ProgressCallback = ignore_progress) -> None:
-        task_groups = dict.fromkeys([tuple(self._task_types), *((name,) for name in self._task_types)])
+        task_groups = dict.fromkeys([tuple(self._task_losses), *((name,) for name in self._task_losses)])
         runs = [(names, candidate) for names in task_groups for candidate in _CANDIDATES]
         for index, (names, candidate) in enumerate(runs):
             report_progress("Training on this site alone", index, len(runs))
@@ -124,7 +124,7 @@ class LocalBaseline:
         heads = values.new_zeros(len(names), encoder.layout.head_size)
         offsets = torch.zeros_like(heads)  # Weight decay pulls each bias toward its prevalence, not toward 0.
         for offset, (name, rows) in zip(offsets, rows_by_task.items(), strict=True):
-            offset[-1] = fit_offset(self._task_types[name], np.zeros(1), training.labels[name][rows])
+            offset[-1] = fit_offset(self._task_losses[name], np.zeros(1), training.labels[name][rows])
         parameters = [values, heads.requires_grad_()]
         averages = [parameter.detach().clone() for parameter in parameters]
         rate_factor = min(1, math.sqrt(_REFERENCE_PARAMETER_COUNT / len(values)))
@@ -160,25 +160,25 @@ class LocalBaseline:
         outputs = torch.addmm(heads[:, -1], embeddings, heads[:, :-1].T)
         losses = []
         for index, name in enumerate(rows_by_task):
-            task_type = self._task_types[name]
+            task_loss = self._task_losses[name]
             targets = self._training_targets[name][batch].to(device)
             is_labelled = ~targets.isnan()
-            losses.append(task_type.compute_losses(outputs[is_labelled, index], targets[is_labelled]).mean())
+            losses.append(task_loss.compute_losses(outputs[is_labelled, index], targets[is_labelled]).mean())
         return torch.stack(losses).mean()
 
     @functools.cached_property
     def _training_targets(self) -> dict[str, torch.Tensor]:
         labels = self._dataset.training.labels
         return {
-            name: task_type.scale_site_labels(torch.tensor(labels[name]))
-            for name, task_type in self._task_types.items()
+            name: task_loss.scale_site_labels(torch.tensor(labels[name]))
+            for name, task_loss in self._task_losses.items()
             if name in labels
         }
 
     def _compute_validation_loss(self, model: Model, name: str) -> float:
-        validation, task_type = self._dataset.validation, self._task_types[name]
+        validation, task_loss = self._dataset.validation, self._task_losses[name]
         rows = np.flatnonzero(~np.isnan(validation.labels[name]))
         rows = np.sort(np.random.default_rng(0).permutation(rows)[:_MAXIMUM_VALIDATION_ROW_COUNT])
         outputs = compute_outputs(self._encoder, model, [name], validation.features, rows=rows)[:, 0]
-        targets = task_type.scale_site_labels(torch.tensor(validation.labels[name][rows]))
-        return float(task_type.compute_losses(torch.tensor(outputs), targets).mean())
+        targets = task_loss.scale_site_labels(torch.tensor(validation.labels[name][rows]))
+        return float(task_loss.compute_losses(torch.tensor(outputs), targets).mean())

@@ -6,15 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.model.inference.recalibration import count_minority_subjects
-from mtfed.model.metrics import Values
-from mtfed.model.task_types import TaskType
 from mtfed.protocol.base import Struct
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.tasks import TaskType
+from mtfed.tasks.metrics import Values
 
 RESAMPLE_COUNT = 1000
-_VERDICT_SUBJECT_COUNTS = {"binary": 10, "regression": 100}
-"""With fewer subjects in a class, the intervals are too narrow for a verdict. A regression needs more,
-because no resample has a tail that the sample lacks."""
 
 _QUANTILES = (0.025, 0.975)
 _METRIC_NAMES = ("auroc", "auprc", "r2", "mean_absolute_error")
@@ -81,7 +78,7 @@ def compare_outputs(
             metrics[name] = MetricComparison(*map(Estimate, values.tolist(), lower, upper))
     verdict: Verdict = "too_few_subjects"
     primary = metrics.get("auroc") or metrics.get("r2")
-    minimum_count = _VERDICT_SUBJECT_COUNTS[task_type.settings.type]
+    minimum_count = task_type.verdict_subject_count
     if primary and count_minority_subjects(task_type, labels, subject_ids) >= minimum_count:
         difference = primary.difference
         verdict = "better" if difference.lower > 0 else "worse" if difference.upper < 0 else "inconclusive"

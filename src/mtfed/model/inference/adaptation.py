@@ -21,10 +21,10 @@ from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import iterate_embeddings
 from mtfed.model.inference.export import Export, shift_head
 from mtfed.model.inference.recalibration import select_labelled_rows, select_trained_heads
-from mtfed.model.metrics import compute_design_effect
-from mtfed.model.task_types import BinaryTask, TaskType, create_task_type
+from mtfed.model.losses import TaskLoss, create_task_loss
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.tasks.metrics import compute_design_effect
 
 _BIAS_VARIANCES = {0.01: 0.45, 0.1: 0.45, 1.0: 0.1}
 """Prior variances of the change of the mean output, and the prior probability of each."""
@@ -75,12 +75,12 @@ def adapt_export(
         labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
         head = torch.tensor(model.heads[name], dtype=torch.float64)
         outputs = embeddings @ head[:-1] + head[-1]
-        task_type = create_task_type(export.manifest.settings.tasks[name])
+        task_loss = create_task_loss(export.manifest.settings.tasks[name])
         change = fit_head_change(
-            task_type,
+            task_loss,
             embeddings=embeddings,
             outputs=outputs,
-            targets=task_type.scale_site_labels(torch.from_numpy(labels)),
+            targets=task_loss.scale_site_labels(torch.from_numpy(labels)),
             subject_ids=np.concatenate([part.subject_ids[rows] for part, rows in selections]),
         )
         export = shift_head(
@@ -90,13 +90,13 @@ def adapt_export(
             weight_offsets=change[:-1].numpy(),
             row_count=len(labels),
             mean_label=float(labels.mean()),
-            mean_prediction=float(task_type.convert_outputs(outputs.numpy()).mean()),
+            mean_prediction=float(task_loss.task_type.convert_outputs(outputs.numpy()).mean()),
         )
     return export
 
 
 def fit_head_change(
-    task_type: TaskType,
+    task_loss: TaskLoss,
     *,
     embeddings: Tensor,
     outputs: Tensor,
@@ -107,21 +107,21 @@ def fit_head_change(
     mean_embedding = embeddings.mean(0)
     embedding_scale = embeddings.var(0, correction=0).sum().sqrt().clamp(min=1e-3)
     inputs = torch.nn.functional.pad((embeddings - mean_embedding) / embedding_scale, (0, 1), value=1.0)
-    errors = task_type.compute_gradients(outputs, targets)
-    error_variance = _estimate_error_variance(task_type, errors, subject_ids)
+    errors = task_loss.compute_gradients(outputs, targets)
+    error_variance = _estimate_error_variance(task_loss, errors, subject_ids)
     dispersion = error_variance * compute_design_effect(errors.numpy(), subject_ids)
     weight_dispersion = _estimate_weight_dispersion(
-        inputs[:, :-1], errors, task_type.compute_curvatures(outputs), subject_ids
+        inputs[:, :-1], errors, task_loss.compute_curvatures(outputs), subject_ids
     )
-    weight_factor = 1 if isinstance(task_type, BinaryTask) else _REGRESSION_WEIGHT_FACTOR * error_variance
+    weight_factor = _REGRESSION_WEIGHT_FACTOR * error_variance if task_loss.task_type.is_continuous else 1
     weight_precision = max(dispersion, weight_dispersion) / weight_factor
     modes, log_evidences = [], []  # The summed loss over `dispersion` is the negative log-likelihood.
     mode = inputs.new_zeros(inputs.shape[1])
-    bias_prior = _create_bias_prior(task_type, len(np.unique(subject_ids)))
+    bias_prior = _create_bias_prior(task_loss, len(np.unique(subject_ids)))
     for bias_variance, weight_variance in itertools.product(bias_prior, _WEIGHT_VARIANCES):
         precisions = torch.full_like(mode, weight_precision / weight_variance)
         precisions[-1] = dispersion / bias_variance
-        mode, loss, hessian = _find_posterior_mode(task_type, inputs, outputs, targets, precisions, mode)
+        mode, loss, hessian = _find_posterior_mode(task_loss, inputs, outputs, targets, precisions, mode)
         modes.append(mode)
         laplace_term = (precisions.log().sum() - hessian.logdet()) / 2
         log_evidences.append(math.log(bias_prior[bias_variance]) - loss / dispersion + laplace_term)
@@ -131,22 +131,22 @@ def fit_head_change(
     return change
 
 
-def _create_bias_prior(task_type: TaskType, subject_count: int) -> dict[float, float]:
+def _create_bias_prior(task_loss: TaskLoss, subject_count: int) -> dict[float, float]:
     """Return the probability of each variance of the bias's change.
 
     A regression head that follows the noise of its labels' mean loses `1 / subject_count` of its squared
     error, so fewer subjects need stronger evidence. See journal/adaptation-on-ten-subjects.md.
     """
-    if isinstance(task_type, BinaryTask):
+    if not task_loss.task_type.is_continuous:
         return _BIAS_VARIANCES
     odds = (subject_count / _HALF_PRIOR_SUBJECT_COUNT) ** 2
     weights = {_CORRECT_BIAS_VARIANCE: 1.0} | {key: odds * value for key, value in _BIAS_VARIANCES.items()}
     return {variance: weight / (1 + odds) for variance, weight in weights.items()}
 
 
-def _estimate_error_variance(task_type: TaskType, errors: Tensor, subject_ids: NDArray[np.int64]) -> float:
+def _estimate_error_variance(task_loss: TaskLoss, errors: Tensor, subject_ids: NDArray[np.int64]) -> float:
     """Return that of a regression task, with a prior of one subject. The log loss needs no such scale."""
-    if isinstance(task_type, BinaryTask):
+    if not task_loss.task_type.is_continuous:
         return 1.0
     subject_count = len(np.unique(subject_ids))
     return (float(errors.var(correction=0)) * (subject_count - 1) + 1) / subject_count
@@ -166,19 +166,19 @@ def _estimate_weight_dispersion(
 
 
 def _find_posterior_mode(
-    task_type: TaskType, inputs: Tensor, outputs: Tensor, targets: Tensor, precisions: Tensor, change: Tensor
+    task_loss: TaskLoss, inputs: Tensor, outputs: Tensor, targets: Tensor, precisions: Tensor, change: Tensor
 ) -> tuple[Tensor, Tensor, Tensor]:
     """Run Newton's method from `change`. Return the mode, and the penalized loss and its Hessian there."""
 
     def compute_loss(candidate: Tensor) -> Tensor:
-        losses = task_type.compute_losses(outputs + inputs @ candidate, targets)
+        losses = task_loss.compute_losses(outputs + inputs @ candidate, targets)
         return losses.sum() + precisions @ candidate.square() / 2
 
     loss = compute_loss(change)
     for _ in range(_MAXIMUM_ITERATION_COUNT):
         new_outputs = outputs + inputs @ change
-        gradient = task_type.compute_gradients(new_outputs, targets) @ inputs + precisions * change
-        hessian = (inputs.T * task_type.compute_curvatures(new_outputs)) @ inputs + precisions.diag()
+        gradient = task_loss.compute_gradients(new_outputs, targets) @ inputs + precisions * change
+        hessian = (inputs.T * task_loss.compute_curvatures(new_outputs)) @ inputs + precisions.diag()
         step = torch.linalg.solve(hessian, gradient)
         if gradient @ step / 2 < _LOSS_TOLERANCE:
             break

@@ -13,8 +13,8 @@ from mtfed.learning.ranking import CALIBRATION_Z_LIMIT, RELATIVE_BIAS_LIMIT, RIS
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.recalibration import count_minority_subjects, select_labelled_rows
-from mtfed.model.metrics import compute_design_effect
-from mtfed.model.task_types import BinaryTask, TaskType
+from mtfed.model.losses import TaskLoss
+from mtfed.tasks.metrics import compute_design_effect
 
 _SCORED_ROW_COUNT = 1000
 """The mean prediction is estimated from at most this many rows, and the mean label is that of all rows."""
@@ -42,7 +42,7 @@ def compare_means(
     encoder: Encoder,
     model: Model,
     name: str,
-    task_type: TaskType,
+    task_loss: TaskLoss,
     dataset: SiteDataset,
     *,
     report_progress: Callable[[], None] = lambda: None,
@@ -51,15 +51,15 @@ def compare_means(
     labelled = select_labelled_rows(dataset, name)
     labels = np.concatenate([part.labels[name][rows] for part, rows in labelled], dtype=np.float64)
     subject_ids = np.concatenate([part.subject_ids[rows] for part, rows in labelled])
-    targets = task_type.scale_site_labels(torch.from_numpy(labels)).numpy()
+    targets = task_loss.scale_site_labels(torch.from_numpy(labels)).numpy()
     with encoder.use_fast_kernels(), encoder.report_batches(report_progress):  # A round can be waiting.
         outputs = [
             compute_outputs(encoder, model, [name], part.features, rows=rows)[:, 0]
             for part, rows in select_labelled_rows(dataset, name, row_count=_SCORED_ROW_COUNT)
         ]
-    means = task_type.compute_means(torch.from_numpy(np.concatenate(outputs)).double()).numpy()
+    means = task_loss.compute_means(torch.from_numpy(np.concatenate(outputs)).double()).numpy()
     predicted, observed = float(means.mean()), float(targets.mean())
-    if isinstance(task_type, BinaryTask):
+    if not task_loss.task_type.is_continuous:
         expected_variance = predicted * (1 - predicted)
         tolerance = observed * (RISK_RATIO_LIMIT - 1 if predicted > observed else 1 - 1 / RISK_RATIO_LIMIT)
     else:
@@ -71,5 +71,5 @@ def compare_means(
         mean_label=observed,
         standard_error=math.sqrt(label_variance / len(targets) + sampling_variance),
         tolerance=tolerance,
-        minority_subject_count=count_minority_subjects(task_type, labels, subject_ids),
+        minority_subject_count=count_minority_subjects(task_loss.task_type, labels, subject_ids),
     )

@@ -28,12 +28,13 @@ from mtfed.model.inference.recalibration import (
     count_minority_subjects,
     fit_offset,
 )
-from mtfed.model.task_types import BinaryTask, create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import write_atomically
+from mtfed.tasks import create_task_type
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
@@ -158,7 +159,7 @@ class Predictor:
             export = shift_head(
                 export,
                 name,
-                fit_offset(task_type, outputs, labels),
+                fit_offset(create_task_loss(task_type.settings), outputs, labels),
                 row_count=len(labels),
                 mean_label=float(labels.mean(dtype=np.float64)),
                 mean_prediction=float(task_type.convert_outputs(outputs).mean()),
@@ -205,7 +206,7 @@ class Predictor:
         tables = {Path(PREDICTIONS_FILE_NAME): predictions}
         for name, task in self.tasks.items():
             labelled = predictions.filter(pl.col("task") == pl.lit(name), pl.col("label").is_not_null())
-            if isinstance(create_task_type(task), BinaryTask) and labelled.height:
+            if not create_task_type(task).is_continuous and labelled.height:
                 tables[Path(MEDS_EVALUATION_DIRECTORY_NAME, f"{name}.parquet")] = labelled.select(
                     "subject_id",
                     "prediction_time",

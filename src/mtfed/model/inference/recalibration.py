@@ -6,8 +6,9 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset, SiteDataset
-from mtfed.model.metrics import Values
-from mtfed.model.task_types import BinaryTask, TaskType
+from mtfed.model.losses import TaskLoss
+from mtfed.tasks import TaskType
+from mtfed.tasks.metrics import Values
 
 RECALIBRATION_SUBJECT_COUNT = 5
 """In each class. The standard error of a logit offset is about one over the count's square root."""
@@ -17,14 +18,14 @@ _OUTPUT_LIMIT = 200.0
 _BISECTION_COUNT = 50
 
 
-def fit_offset(task_type: TaskType, outputs: Values, labels: Values) -> float:
+def fit_offset(task_loss: TaskLoss, outputs: Values, labels: Values) -> float:
     """Return the constant whose addition to `outputs` minimizes their loss. No label may be NaN."""
     values = torch.tensor(outputs, dtype=torch.float64)
-    mean_target = task_type.scale_site_labels(torch.tensor(labels, dtype=torch.float64)).mean()
+    mean_target = task_loss.scale_site_labels(torch.tensor(labels, dtype=torch.float64)).mean()
     offset, radius = 0.0, float(values.abs().max()) + _OUTPUT_LIMIT
     for _ in range(_BISECTION_COUNT):
         radius /= 2
-        offset += radius if task_type.compute_means(values + offset).mean() < mean_target else -radius
+        offset += radius if task_loss.compute_means(values + offset).mean() < mean_target else -radius
     return offset
 
 
@@ -48,5 +49,5 @@ def select_labelled_rows(
 
 def count_minority_subjects(task_type: TaskType, labels: Values, subject_ids: NDArray[np.int64]) -> int:
     """Return the number of subjects in the rarer class, or for a regression task that of all subjects."""
-    masks = [labels == 0, labels == 1] if isinstance(task_type, BinaryTask) else [~np.isnan(labels)]
+    masks = [~np.isnan(labels)] if task_type.is_continuous else [labels == 0, labels == 1]
     return min(len(np.unique(subject_ids[mask])) for mask in masks)

@@ -9,7 +9,7 @@ from torch import Tensor
 from mtfed.codec import Model
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import RowFeatures, compute_outputs
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.sampling import Rows
 from mtfed.protocol.learning import TrainingDirective
 
@@ -35,14 +35,14 @@ class AnchorLoss:
         self._terms = []
         names = [name for name in sorted(anchors) if name in directive.tasks and name in anchors[name].heads]
         for name in names if self._weight else ():
-            task_type = create_task_type(directive.tasks[name])
+            task_loss = create_task_loss(directive.tasks[name])
             outputs = compute_outputs(encoder, anchors[name], [name], features, rows=self._rows)
-            targets = task_type.compute_means(torch.from_numpy(outputs[:, 0]))
-            self._terms.append((task_type, torch.tensor(base.heads[name]), targets))
+            targets = task_loss.compute_means(torch.from_numpy(outputs[:, 0]))
+            self._terms.append((task_loss, torch.tensor(base.heads[name]), targets))
 
     def add_gradient(self, gradient: Tensor, embeddings: Tensor, rows: Rows) -> None:
         """Add the loss's gradient with respect to the `embeddings` of `rows` to `gradient`."""
-        for task_type, head, targets in self._terms:
+        for task_loss, head, targets in self._terms:
             outputs = embeddings @ head[:-1] + head[-1]
-            errors = task_type.compute_gradients(outputs, targets[self._rows.searchsorted(rows)])
+            errors = task_loss.compute_gradients(outputs, targets[self._rows.searchsorted(rows)])
             gradient.addr_(errors, head[:-1], alpha=self._weight / len(rows))

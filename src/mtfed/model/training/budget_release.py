@@ -20,7 +20,7 @@ from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.trained_tensors import HashedMatrix
 from mtfed.model.evaluation import gather_features, stack_heads
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
@@ -126,7 +126,7 @@ class _Gradients:
         directive, names = context.directive, list(context.statistics)
         loss_weights = torch.tensor(list(directive.loss_weights.values()))
         self._public = PublicHeads(
-            task_types=[create_task_type(directive.tasks[name]) for name in names],
+            task_losses=[create_task_loss(directive.tasks[name]) for name in names],
             heads=torch.from_numpy(stack_heads(context.encoder.layout, context.inputs.base, names)),
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
         )

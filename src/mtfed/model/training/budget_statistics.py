@@ -6,7 +6,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.learning.heads import get_units
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.clipped_gradients import PublicHeads, sanitize_values
 from mtfed.model.training.cross_validation import draw_offsets
@@ -15,6 +14,7 @@ from mtfed.model.training.joint_bound import sum_clipped_terms
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.subject_rows import SubjectRows
 from mtfed.protocol.learning import TaskState
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
     NOISE_SCALE,
     NORM_FACTOR,
@@ -120,7 +120,9 @@ def add_noisy_statistics(
     noise_ratio = max(factor * noise_scale / stated_scale, 1)
     terms["clipped_sum"] = clipped_sum / (1 if abs(clipped_sum) > threshold else noise_ratio)
     # The other sites' errors have a limit that grows with the task's, and so does the share of noise.
-    other_limit = get_units(directive.tasks[name], directive.squared_errors.get(name), TaskState())[0]
+    other_limit = create_task_type(directive.tasks[name]).get_units(
+        directive.squared_errors.get(name), TaskState()
+    )[0]
     unit = error_limit**2 / _SQUARED_ERROR_FACTOR
     ratio = compute_squared_error_bound(other_limit) / SUBJECT_BOUND / unit
     (draw,) = draw_normal_vector(derive_key(key, "squared error", name), 1)
@@ -133,8 +135,8 @@ def add_noisy_statistics(
     noise += draw_offsets(derive_key(context.secret_seed, "offset", name, str(site_count)), site_count)
     if name not in context.inputs.base.heads or state.warmup_round_count:
         # The head follows the training head, whose bias needs a Newton step to reach the mean label.
-        error_unit, curvature_unit = get_units(
-            directive.tasks[name], directive.squared_errors.get(name), state
+        error_unit, curvature_unit = create_task_type(directive.tasks[name]).get_units(
+            directive.squared_errors.get(name), state
         )
         curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
         step = -error_unit * terms["head"]["gradient"][-1] / curvature

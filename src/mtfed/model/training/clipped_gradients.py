@@ -10,7 +10,7 @@ from torch.nn import functional
 
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
-from mtfed.model.task_types import TaskType
+from mtfed.model.losses import TaskLoss
 
 _ENCODER_ERROR_LIMIT = 0.7
 
@@ -19,7 +19,7 @@ _ENCODER_ERROR_LIMIT = 0.7
 class PublicHeads:
     """What a round's gradients depend on besides the data. None of it derives from the site's data."""
 
-    task_types: list[TaskType]
+    task_losses: list[TaskLoss]
     heads: Tensor
     loss_weights: Tensor
     """The largest is 1."""
@@ -27,13 +27,15 @@ class PublicHeads:
     @property
     def error_limits(self) -> Tensor:
         """1 for a binary task, whose errors are thus not clipped, and 2 for a regression."""
-        return torch.tensor([2 * math.sqrt(task_type.maximum_curvature) for task_type in self.task_types])
+        return torch.tensor(
+            [2 * math.sqrt(task_loss.task_type.maximum_curvature) for task_loss in self.task_losses]
+        )
 
     def compute_errors(self, embeddings: Tensor, targets: Tensor) -> Tensor:
         """Return errors from -1 to 1 in units of `error_limits`, and 0 where `targets` is NaN."""
         outputs = functional.linear(embeddings, self.heads[:, :-1], self.heads[:, -1])
-        columns = zip(self.task_types, outputs.T, targets.T, strict=True)
-        errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        columns = zip(self.task_losses, outputs.T, targets.T, strict=True)
+        errors = torch.stack([task_loss.compute_gradients(*pair) for task_loss, *pair in columns], dim=1)
         return sanitize_values(errors / self.error_limits).clamp(-1, 1)
 
 

@@ -15,11 +15,11 @@ from torch import Tensor
 from mtfed.data.dataset import Dataset
 from mtfed.learning.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, OFFSET_FACTORS, SUBJECT_COUNT_RANGE
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, RowFeatures
-from mtfed.model.metrics import compute_signed_ranks
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, RowSampler
 from mtfed.protocol.base import encode
+from mtfed.tasks.metrics import compute_signed_ranks
 from mtfed.tasks.statistics import NOISE_SCALE, Doubles
 
 

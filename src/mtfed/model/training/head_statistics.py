@@ -9,12 +9,11 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Model, compute_training_encoder, get_training_head
-from mtfed.learning.heads import get_units
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import RowFeatures, iterate_embeddings
+from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import derive_key
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.heads import LocalTask
 from mtfed.model.training.local_round import RoundContext
@@ -22,6 +21,7 @@ from mtfed.model.training.sampling import Rows
 from mtfed.model.training.subject_sums import add_noise, compute_noise_share, sum_bounded_terms
 from mtfed.model.training.targets import compute_targets, scale_labels
 from mtfed.protocol.learning import TaskState
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
     NOISE_SCALE,
     SUBJECT_BOUND,
@@ -82,7 +82,9 @@ def draw_head_rows(
             expansion_factor=context.sampler.compute_expansion_factor(name, fraction),
             embeddings=embeddings[rows],
             targets=targets[rows, index],
-            own_targets=(labels if directive.tasks[name].type == "regression" else targets)[rows, index],
+            own_targets=(labels if create_task_type(directive.tasks[name]).is_continuous else targets)[
+                rows, index
+            ],
             weights=torch.from_numpy(sample.weights[rows, index]),
             subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
         )
@@ -91,16 +93,18 @@ def draw_head_rows(
 
 def create_local_task(context: RoundContext, name: str, rows: HeadRows) -> LocalTask:
     """Use the site's own mean label for what the federation has not estimated yet."""
-    task_type = create_task_type(context.directive.tasks[name])
-    bias, label_variance = task_type.fit_constant(
+    task_loss = create_task_loss(context.directive.tasks[name])
+    bias, label_variance = task_loss.fit_constant(
         rows.targets, rows.weights / rows.weights.sum(), context.sampler.subject_counts[name]
     )
     training_head = torch.tensor(get_training_head(context.encoder.layout, context.inputs.base, name))
     if name not in context.inputs.base.heads:
         training_head[-1] = bias
-    is_unmeasured_risk = task_type.settings.type == "binary" and name not in context.directive.squared_errors
+    is_unmeasured_risk = (
+        not task_loss.task_type.is_continuous and name not in context.directive.squared_errors
+    )
     task = LocalTask(
-        task_type=task_type,
+        task_loss=task_loss,
         training_head=training_head,
         loss_weight=context.directive.loss_weights[name],
         squared_error=context.directive.squared_errors.get(name, label_variance),
@@ -109,7 +113,7 @@ def create_local_task(context: RoundContext, name: str, rows: HeadRows) -> Local
     if not context.minimum_subject_count:
         return task
     directive = context.directive
-    error_limit = get_units(directive.tasks[name], task.squared_error, TaskState())[0]
+    error_limit = create_task_type(directive.tasks[name]).get_units(task.squared_error, TaskState())[0]
     # The noise of a mean over more subjects than the site's weight counts would be less than its share.
     count = min(context.sampler.subject_counts[name], directive.capped_counts.get(name, math.inf))
     variance = directive.encoder_noise_variances.get(name, 0) / count
@@ -128,7 +132,7 @@ def add_head_statistics(
     subject_count, terms = context.sampler.subject_counts[name], context.statistics[name]
     outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
     # Top-coding only lowers these errors. Otherwise an outlier would raise those of 10 other subjects.
-    errors = task.task_type.compute_gradients(outputs, torch.stack([rows.targets, rows.get_own_targets()]))
+    errors = task.task_loss.compute_gradients(outputs, torch.stack([rows.targets, rows.get_own_targets()]))
     squared_errors = errors.square().amin(0).clamp(max=task.error_limit**2)
     terms["subject_count"] = subject_count
     terms["row_count"] = subject_count * context.sampler.get_row_ratio(name)
@@ -150,7 +154,7 @@ def add_head_noise(
     terms, directive = context.statistics[name], context.directive
     site_count = directive.noise_site_counts[name]
     squared_error_bound = compute_squared_error_bound(task.error_limit)
-    if directive.tasks[name].type == "regression" and context.class_minimum:
+    if task.task_loss.task_type.is_continuous and context.class_minimum:
         squared_error_bound *= _TOP_CODING_FACTOR
     head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
     for values in _list_sampled_values(head_scales):

@@ -12,11 +12,12 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Model
-from mtfed.learning.heads import create_probes, get_excess_limit, get_units
+from mtfed.learning.heads import create_probes, get_excess_limit
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.sampling import Rows
 from mtfed.protocol.learning import TrainingDirective
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
     BIAS_INPUT,
     CLIPPED_FACTOR,
@@ -69,12 +70,12 @@ def compute_subject_terms(
     """Return each subject's part of `head`, flattened and within `SUBJECT_BOUND`, and of `clipped_sum`."""
     zeros = np.zeros(rows.embeddings.shape[1] + 1, np.float32)
     head = base.heads.get(task, zeros)
-    task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
+    task_loss, squared_error = create_task_loss(directive.tasks[task]), directive.squared_errors.get(task)
     state = directive.get_task_state(task)
-    error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state)
+    error_unit, curvature_unit = create_task_type(directive.tasks[task]).get_units(squared_error, state)
     outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
-    shared_curvature = task_type.estimate_curvature(squared_error or DEFAULT_SQUARED_ERROR)
-    curvatures = task_type.compute_curvatures(outputs).lerp(
+    shared_curvature = task_loss.task_type.estimate_curvature(squared_error or DEFAULT_SQUARED_ERROR)
+    curvatures = task_loss.compute_curvatures(outputs).lerp(
         torch.tensor(shared_curvature), _SHARED_CURVATURE_FRACTION
     )
 
@@ -86,11 +87,11 @@ def compute_subject_terms(
         @ torch.from_numpy(create_probes(head, base.training_heads.get(task, head), state)).float().T
     )
     # A long embedding gets a lower weight. The bias also gets the rest, because such rows have high risks.
-    errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit
+    errors = task_loss.compute_gradients(outputs, rows.targets)[:, None] / error_unit
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)
     row_terms = torch.cat(
         [
-            task_type.compute_gradients(outputs, rows.get_own_targets())[:, None] / error_unit,
+            task_loss.compute_gradients(outputs, rows.get_own_targets())[:, None] / error_unit,
             OMITTED_INPUT * (errors - errors / norms.clamp(min=1)),
             errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,
@@ -106,7 +107,7 @@ def compute_subject_terms(
     (gradients, curvatures, norms), excesses = _bound_subject_terms(*parts)
     omitted_errors, gradients = gradients.tensor_split([1], dim=1)
     bias_curvatures, probe_curvatures = curvatures.tensor_split([inputs.shape[1]], dim=1)
-    if task_type.settings.type == "regression":
+    if task_loss.task_type.is_continuous:
         kept_errors = gradients[:, -1:] / BIAS_INPUT + omitted_errors / OMITTED_INPUT
         excesses = (errors - kept_errors) / get_excess_limit(squared_error)
     bounded_terms = torch.cat([gradients, bias_curvatures, omitted_errors, probe_curvatures, norms], dim=1)

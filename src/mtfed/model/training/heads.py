@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from mtfed.model.task_types import TaskType
+from mtfed.model.losses import TaskLoss
 
 _VARIANCE_FLOOR = 0.3
 """The embeddings' variance is at least this fraction of their squared norm. A few rows underestimate it."""
@@ -30,7 +30,7 @@ MAXIMUM_ERROR_RATIO = 2.0
 class LocalTask:
     """One task in one site's round."""
 
-    task_type: TaskType
+    task_loss: TaskLoss
     training_head: Tensor
     loss_weight: float
     squared_error: float
@@ -61,15 +61,20 @@ class TrainingHeads:
         # A head that starts at zero would pass no gradient.
         self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
         self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
-        self._task_types = [task.task_type for task in tasks]
+        self._task_losses = [task.task_loss for task in tasks]
         self._expected_squared_errors = torch.tensor(
             [max(task.squared_error, task.minimum_squared_error) for task in tasks]
         )
         self._loss_weights = torch.tensor(
-            [task.loss_weight * task.task_type.compute_loss_scale(task.squared_error) for task in tasks]
+            [
+                task.loss_weight * task.task_loss.task_type.compute_loss_scale(task.squared_error)
+                for task in tasks
+            ]
         )
-        curvatures = torch.tensor([task.task_type.estimate_curvature(task.squared_error) for task in tasks])
-        maximum_curvatures = torch.tensor([task.task_type.maximum_curvature for task in tasks])
+        curvatures = torch.tensor(
+            [task.task_loss.task_type.estimate_curvature(task.squared_error) for task in tasks]
+        )
+        maximum_curvatures = torch.tensor([task.task_loss.task_type.maximum_curvature for task in tasks])
         self._rate_divisors = maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
         self._rates = learning_rate / self._rate_divisors
         self._step_count = 0
@@ -85,9 +90,9 @@ class TrainingHeads:
         """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
         weights, biases = self.heads[:, :-1], self.heads[:, -1]
         columns = zip(
-            self._task_types, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
+            self._task_losses, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
         )
-        errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        errors = torch.stack([task_loss.compute_gradients(*pair) for task_loss, *pair in columns], dim=1)
         errors = errors.clamp(-self._error_limits, self._error_limits)
         bias_gradients = (errors * row_weights).sum(0)
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.

@@ -12,8 +12,8 @@ from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features
+from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows
 from mtfed.protocol.learning import TrainingDirective
@@ -53,7 +53,7 @@ def draw_subject_rows(
         rows = rows[starts[indexes] + offsets]
         row_counts[rows, index] = torch.from_numpy(strides).float()
         labels = torch.from_numpy(dataset.labels[name][rows])
-        targets[rows, index] = create_task_type(directive.tasks[name]).scale_labels(labels)
+        targets[rows, index] = create_task_loss(directive.tasks[name]).scale_labels(labels)
     rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
     subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)[1]
     return SubjectRows(

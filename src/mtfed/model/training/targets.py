@@ -8,18 +8,18 @@ from torch import Tensor
 
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
-from mtfed.learning.heads import get_units
 from mtfed.learning.weights import compute_row_gain
-from mtfed.model.task_types import create_task_type
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.sampling import Rows, RowSampler, Sample
 from mtfed.protocol.learning import TrainingDirective
+from mtfed.tasks import create_task_type
 
 
 def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
     """Return `[row_count, task_count]`, with 0 where a row has no label."""
     columns = [
-        create_task_type(directive.tasks[name]).scale_site_labels(torch.tensor(dataset.labels[name]))[rows]
+        create_task_loss(directive.tasks[name]).scale_site_labels(torch.tensor(dataset.labels[name]))[rows]
         for name in directive.loss_weights
     ]
     return torch.stack(columns, dim=1).nan_to_num()
@@ -43,19 +43,21 @@ def compute_targets(
         rows = np.flatnonzero(sample.weights[:, index])
         targets, weights = all_targets[rows, index], torch.from_numpy(sample.weights[rows, index])
         weights /= weights.sum()
-        task_type, subject_count = create_task_type(directive.tasks[name]), sampler.subject_counts[name]
-        bias, label_variance = task_type.fit_constant(targets, weights, subject_count)
+        task_loss, subject_count = create_task_loss(directive.tasks[name]), sampler.subject_counts[name]
+        bias, label_variance = task_loss.fit_constant(targets, weights, subject_count)
         outputs = torch.full_like(targets, bias)
         if name in base.heads:
             head = torch.tensor(base.heads[name])
             outputs = embeddings[rows] @ head[:-1] + head[-1]
-        means = task_type.compute_means(outputs)
+        means = task_loss.compute_means(outputs)
         is_binary, subject_ids = (
-            directive.tasks[name].type == "binary",
+            not task_loss.task_type.is_continuous,
             dataset.subject_ids[sample.rows[rows]],
         )
         squared_error = directive.squared_errors.get(name, label_variance)
-        error_unit = get_units(directive.tasks[name], squared_error, directive.get_task_state(name))[0]
+        error_unit = create_task_type(directive.tasks[name]).get_units(
+            squared_error, directive.get_task_state(name)
+        )[0]
         row_gain = compute_row_gain(directive.get_task_state(name).row_ratio)
         errors = clip_errors(
             targets - means,
@@ -72,7 +74,7 @@ def compute_targets(
                 subject_count=subject_count,
                 minimum_subject_count=minimum,
             )
-            curvatures = task_type.compute_curvatures(outputs) + 1e-6
+            curvatures = task_loss.compute_curvatures(outputs) + 1e-6
             # Clipping mostly lowers positives. Spreading that amount over all rows keeps the prevalence.
             mean_error = weights @ (targets - bias * means)
             errors += (mean_error - weights @ errors) * curvatures / (weights @ curvatures)

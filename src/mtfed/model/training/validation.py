@@ -11,15 +11,16 @@ from mtfed.data.dataset import Dataset
 from mtfed.data.labels.report_range import count_clipped_subjects, find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.metrics import Values
+from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
-from mtfed.model.task_types import create_task_type
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, compute_row_weights
-from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
+from mtfed.model.training.validation_sums import ValidationRows, compute_sums
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
+from mtfed.tasks import create_task_type
+from mtfed.tasks.metrics import Values
 from mtfed.tasks.statistics import TaskStatistics
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
@@ -154,16 +155,16 @@ def create_validation_report(
         subject_indexes=subject_indexes,
         subject_count=len(subjects),
     )
-    task_type = create_task_type(task)
+    task_loss = create_task_loss(task)
     if noise_key is None:
-        sums = compute_sums(task_type, rows, None)
+        sums = compute_sums(task_loss, rows, None)
     else:
-        sums = compute_sums(task_type, rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
+        sums = compute_sums(task_loss, rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
         indexes = np.arange(len(sums))
         constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
         varying = KeyedNoise(derive_key(noise_key, "varying", outputs.tobytes()), indexes).draw_normal()
         for name, offset in zip(sums, constant + _VARYING_NOISE_FRACTION * varying, strict=True):
-            sums[name] += NOISE_SCALES[task.type][name] * float(offset)
+            sums[name] += create_task_type(task).validation_noise_scales[name] * float(offset)
     return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
 
 
@@ -200,7 +201,7 @@ def add_shared_noise(
     `key` must be new in each round. The other sites' shares then stay in the difference of two sums.
     """
     sums, factor = terms["validation"], _SHARED_NOISE_FACTOR / math.sqrt(site_count)
-    scales = {name: factor * scale for name, scale in NOISE_SCALES[task.type].items()}
+    scales = {name: factor * scale for name, scale in create_task_type(task).validation_noise_scales.items()}
     if scope != "report":
         scales = {"loss_change": scales["loss_sum"] * (scope == "loss_change")}
         sums["loss_change_variance"] += scales["loss_change"] ** 2

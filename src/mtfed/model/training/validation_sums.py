@@ -7,27 +7,9 @@ import torch
 from numpy.typing import NDArray
 
 from mtfed.data.labels.report_range import REPORTED_VALUE_LIMIT
-from mtfed.model.metrics import Values, count_pairs
+from mtfed.model.losses import TaskLoss
 from mtfed.model.noise import KeyedNoise
-from mtfed.model.task_types import TaskType
-
-NOISE_SCALES = {
-    "binary": {
-        "label_sum": 0.5,
-        "prediction_sum": 0.75,
-        "loss_sum": 4.0,
-        "pair_sum": 0.5,
-        "concordance_sum": 0.5,
-    },
-    "regression": {
-        "label_sum": 1.0,
-        "prediction_sum": 1.0,
-        "loss_sum": 1.0,
-        "squared_label_sum": 4.0,
-        "clipped_subject_sum": 0.5,
-    },
-}
-"""The standard deviation of the constant noise in each sum."""
+from mtfed.tasks.metrics import Values, count_pairs
 
 _REPORTED_LOGIT_LIMIT = 10.0
 _MAXIMUM_FLIP_PROBABILITY = 0.2
@@ -47,19 +29,19 @@ class ValidationRows:
 
 
 def compute_sums(
-    task_type: TaskType, rows: ValidationRows, subject_noise: KeyedNoise | None
+    task_loss: TaskLoss, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
     """Return the sums of a `ValidationReport`, in which each row's term is bounded.
 
     With `subject_noise`, each subject's labels are randomized first, and the sums are unbiased
     estimates of those without it.
     """
-    sum_rows = {"binary": _sum_binary_rows, "regression": _sum_regression_rows}[task_type.settings.type]
-    return sum_rows(task_type, rows, subject_noise)
+    sum_rows = _sum_regression_rows if task_loss.task_type.is_continuous else _sum_binary_rows
+    return sum_rows(task_loss, rows, subject_noise)
 
 
 def _sum_binary_rows(
-    task_type: TaskType, rows: ValidationRows, subject_noise: KeyedNoise | None
+    task_loss: TaskLoss, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
     targets = rows.labels if subject_noise is None else _randomize_labels(rows, subject_noise)
     logits = torch.tensor(rows.outputs).clamp(-_REPORTED_LOGIT_LIMIT, _REPORTED_LOGIT_LIMIT)
@@ -67,8 +49,8 @@ def _sum_binary_rows(
     other_subject_count = max(rows.subject_count - 1, 1)
     return {
         "label_sum": float(rows.weights @ targets),
-        "prediction_sum": float(rows.weights @ task_type.compute_means(logits).numpy()),
-        "loss_sum": float(rows.weights @ task_type.compute_losses(logits, torch.tensor(targets)).numpy()),
+        "prediction_sum": float(rows.weights @ task_loss.compute_means(logits).numpy()),
+        "loss_sum": float(rows.weights @ task_loss.compute_losses(logits, torch.tensor(targets)).numpy()),
         "pair_sum": pair_weight / other_subject_count,
         "concordance_sum": concordance / other_subject_count,
     }
@@ -88,10 +70,10 @@ def _randomize_labels(rows: ValidationRows, subject_noise: KeyedNoise) -> Values
 
 
 def _sum_regression_rows(
-    task_type: TaskType, rows: ValidationRows, subject_noise: KeyedNoise | None
+    task_loss: TaskLoss, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
     limit = REPORTED_VALUE_LIMIT
-    targets = task_type.scale_labels(torch.tensor(rows.labels)).numpy()
+    targets = task_loss.scale_labels(torch.tensor(rows.labels)).numpy()
     is_clipped = (np.abs(targets) > limit) | (np.abs(rows.outputs) > limit)
     targets, outputs = targets.clip(-limit, limit), rows.outputs.clip(-limit, limit)
     noise_variance = 0.0

@@ -14,7 +14,6 @@ from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.prediction import Predictor
-from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -22,6 +21,7 @@ from mtfed.site.commands.export import read_shared_export
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.state import SiteState
+from mtfed.tasks import create_task_type
 
 _EARLY_STOPPING_FRACTION = 0.1
 

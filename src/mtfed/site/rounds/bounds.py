@@ -18,6 +18,7 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Assignment
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import NORM_FACTOR, SUBJECT_BOUND, Doubles, TaskStatistics, flatten_statistics
 from mtfed.updates.encoding import TrainingResult, measure_residues
 from mtfed.updates.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
@@ -178,8 +179,8 @@ def _iterate_deltas(
 def _compute_training_delta_limit(assignment: Assignment, task: str, count: float, length: int) -> float:
     """The steps and their noise grow with the rate and the step count, and as the embeddings shrink."""
     directive = assignment.directive
-    is_binary = directive.tasks[task].type == "binary"
-    curvature = directive.squared_errors.get(task, DEFAULT_SQUARED_ERROR) if is_binary else 1.0
+    squared_error = directive.squared_errors.get(task, DEFAULT_SQUARED_ERROR)
+    curvature = 1.0 if create_task_type(directive.tasks[task]).is_continuous else squared_error
     noise = (
         _TRAINING_NOISE_LIMIT
         * math.sqrt(length / directive.noise_site_counts[task])

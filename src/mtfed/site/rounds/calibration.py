@@ -61,8 +61,8 @@ class CalibrationMonitor:
         from mtfed.model.encoders.encoder import load_encoder
         from mtfed.model.inference.calibration_check import compare_means  # Imports PyTorch.
         from mtfed.model.inference.recalibration import select_trained_heads
+        from mtfed.model.losses import create_task_loss
         from mtfed.model.noise import derive_key
-        from mtfed.model.task_types import create_task_type
 
         policy, data = trainer.configuration.policy, trainer.data
         encoder = load_encoder(trainer.definition, device=trainer.configuration.resources.device)
@@ -73,7 +73,7 @@ class CalibrationMonitor:
                 encoder,
                 loaded.model,
                 name,
-                create_task_type(task),
+                create_task_loss(task),
                 data.dataset,
                 report_progress=self._progress.report_progress,
             )

@@ -1,0 +1,105 @@
+"""The interface of a task type. A head's *output* is a logit or a standardized value."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import ClassVar, Literal
+
+import numpy as np
+
+from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.validation import SUM_NAMES, ValidationMetrics, ValidationSummary
+from mtfed.tasks.metrics import Values
+from mtfed.tasks.statistics import COUNT_NAMES, Doubles, TaskStatistics
+
+_SHARED_NOISE_SITE_COUNT = 4
+"""A full set of the shares of noise in a masked sum has about the variance of this many sites' own."""
+
+
+@dataclass(frozen=True)
+class TaskType(ABC):
+    settings: TaskSettings
+
+    loss_name: ClassVar[Literal["logistic", "squared"]]
+    label_columns: ClassVar[tuple[str, ...]]
+    """The MEDS columns that can hold the label, in the order of preference."""
+    is_continuous: ClassVar[bool]
+    """Whether the labels have a unit, a `mean` and a `std`, and errors whose variance must be estimated.
+    Otherwise they have classes, and an error is at most 1."""
+    maximum_curvature: ClassVar[float]
+    """Of the loss, with respect to an output."""
+    maximum_step_norm: ClassVar[float]
+    """The most that a head's step can change a row's output. Noisy curvature can be near zero."""
+    bias_drift_variance: ClassVar[float]
+    """The expected square of the change of a head's mean output in one round, at a head rate of 1."""
+    head_rate_gain: ClassVar[float]
+    """A falling rate averages a head's noise over rounds. A head that lags its encoder needs a higher one."""
+    verdict_subject_count: ClassVar[int]
+    """With fewer subjects in a class, a bootstrap's intervals are too narrow for a verdict."""
+    validation_noise_scales: ClassVar[Mapping[str, float]]
+    """The standard deviation of a site's constant noise in each sum of its `ValidationReport`."""
+
+    @abstractmethod
+    def get_units(self, squared_error: float | None, state: TaskState) -> tuple[float, float]:
+        """Return the divisors of a row's error and of its curvature, which bring a subject's term to about 1.
+
+        They grow with the state's `unit_factor`, which follows the subjects that are still clipped.
+        """
+
+    @abstractmethod
+    def estimate_curvature(self, squared_error: float) -> float:
+        """Return the mean curvature of a calibrated head whose predictions have `squared_error`."""
+
+    @abstractmethod
+    def compute_loss_scale(self, squared_error: float) -> float:
+        """Return the factor on the encoder's loss that keeps such a task from vanishing or dominating."""
+
+    @abstractmethod
+    def convert_outputs(self, outputs: Values) -> Doubles:
+        """Convert outputs to probabilities, or to values in the labels' unit."""
+
+    def compute_metrics(self, outputs: Values, labels: Values) -> ValidationMetrics | None:
+        """Return the exact metrics of the rows whose label is not NaN, or None if there is no such row."""
+        is_labelled = ~np.isnan(labels)
+        outputs, labels = outputs[is_labelled], labels[is_labelled].astype(np.float64)
+        if len(labels) == 0:
+            return None
+        if not np.isfinite(outputs).all():
+            return ValidationMetrics(row_count=len(labels))
+        return self._score_rows(outputs, labels)
+
+    @abstractmethod
+    def _score_rows(self, outputs: Values, labels: Values) -> ValidationMetrics: ...
+
+    def summarize_validation(
+        self,
+        terms: TaskStatistics,
+        *,
+        coverage: float,
+        is_masked: bool = False,
+        noise_ratio: float = 1.0,
+    ) -> ValidationSummary | None:
+        """Return the base version's metrics from a task's summed terms, or None if no site reported any.
+
+        If `is_masked`, the sum has `noise_ratio` full sets of the sites' shares of noise.
+        """
+        sums = terms["validation"]
+        counts = {name: max(round(float(sums[name])), 0) for name in COUNT_NAMES}
+        if not counts["site_count"] or not counts["subject_count"]:
+            return None
+        summary = ValidationSummary(
+            site_count=counts["site_count"],
+            subject_count=counts["subject_count"],
+            coverage=coverage,
+            is_clipped=False,
+        )
+        if is_masked:
+            counts["perturbed_site_count"] += math.ceil(_SHARED_NOISE_SITE_COUNT * noise_ratio)
+        means = {name: float(sums[name]) / summary.subject_count for name in SUM_NAMES}
+        return self._add_metrics(summary, means, counts)
+
+    @abstractmethod
+    def _add_metrics(
+        self, summary: ValidationSummary, means: Mapping[str, float], counts: Mapping[str, int]
+    ) -> ValidationSummary: ...
