@@ -27,13 +27,14 @@ def _get_admission_time(subject):
     return datetime(2023, 1, 5, 9, 17) + timedelta(days=37 * subject % 350, minutes=13 * subject)
 
 
-def _format_time(case, subject, time):
+def _format_time(case, subject, time, is_first_release):
     """`time` is a local `datetime`, a `date` or None."""
     if time is None:
         return ""
+    if not isinstance(time, datetime) and (case == "relative" or (is_first_release and CASES[case])):
+        time = datetime(time.year, time.month, time.day)
     if case == "relative":
         start = _get_admission_time(subject).replace(hour=0, minute=0)
-        time = time if isinstance(time, datetime) else datetime(time.year, time.month, time.day)
         return f"{(time - start) / timedelta(hours=1):.2f}"
     if isinstance(time, datetime) and CASES[case]:
         time = time.replace(tzinfo=ZoneInfo(CASES[case]))
@@ -98,20 +99,26 @@ def _write_csv(path, header, rows):
     return path
 
 
-def write_exports(directory, case, day, *, has_units):
-    """Write the events and one label file per task, and return their paths."""
+def write_exports(directory, case, day, *, is_first_release):
+    """Write the events and one label file per task, and return their paths.
+
+    The first release read no units, and no dates beside times with an offset.
+    """
     directory.mkdir(parents=True)
     events, labels = [], {}
     for subject in _SUBJECTS_BY_DAY[day]:
         identifier = f"MRN-{subject:04}" if subject % 2 and case != "foreign" else subject
         for time, code, *result in _list_events(subject, day):
             if case != "relative" or not (code in ("DOB", "MEDS_BIRTH") or getattr(time, "year", 0) == 1900):
-                events.append((identifier, _format_time(case, subject, time), code, *result))
+                events.append(
+                    (identifier, _format_time(case, subject, time, is_first_release), code, *result)
+                )
         for task, rows in _list_labels(subject, day).items():
             labels.setdefault(task, []).extend(
-                (identifier, _format_time(case, subject, time), label) for time, label in rows
+                (identifier, _format_time(case, subject, time, is_first_release), label)
+                for time, label in rows
             )
-    header = ("subject_id", "time", "code", "numeric_value", "unit")[: 4 + has_units]
+    header = ("subject_id", "time", "code", "numeric_value", "unit")[: 5 - is_first_release]
     return [_write_csv(directory / "events.csv", header, (row[: len(header)] for row in events))] + [
         _write_csv(directory / f"{task}.csv", ("subject_id", "prediction_time", "label"), rows)
         for task, rows in labels.items()

@@ -46,7 +46,9 @@ def _import_case(source_directory, release, case, directory):
     meds, can_append = directory / "meds", release >= (0, 2, 0)
 
     def import_export(day, *options):
-        events, *labels = write_exports(directory / "exports" / str(day), case, day, has_units=can_append)
+        events, *labels = write_exports(
+            directory / "exports" / str(day), case, day, is_first_release=not can_append
+        )
         options += tuple(argument for path in labels for argument in ("--labels", path))
         options += ("--time-unit", "hours") if case == "relative" else ()
         _run_python(
