@@ -8,9 +8,10 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from mtfed.learning.directive import get_directive
 from mtfed.learning.optimizer import NesterovMomentum, Transform, WeightDecay
 from mtfed.learning.weights import normalize_weights
-from mtfed.protocol.base import Struct
+from mtfed.protocol.base import Struct, encode
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import CodecSettings, Settings
 
@@ -36,10 +37,11 @@ class FedAvg(Struct, frozen=True, kw_only=True):
         """Weight every label equally, and replace the product's schedule."""
         rate = 1 / (1 + (plan.round_number / self.half_rate_round) ** 4)
         task_weights = normalize_weights(plan.total_label_counts)
-        return replace(plan, task_weights=task_weights, rate=rate, weight_decay=self.weight_decay * rate)
+        directive = replace(get_directive(plan), rate=rate, weight_decay=self.weight_decay * rate)
+        return replace(plan, task_weights=task_weights, directive=encode(directive))
 
     def create_optimizer(self, plan: RoundPlan) -> Sequence[Transform]:
         return [
-            NesterovMomentum(self.momentum, learning_rate=self.learning_rate * plan.rate),
-            WeightDecay(plan.weight_decay),
+            NesterovMomentum(self.momentum, learning_rate=self.learning_rate * get_directive(plan).rate),
+            WeightDecay(get_directive(plan).weight_decay),
         ]

@@ -17,8 +17,10 @@ from benchmarks.quality.scoring import Outputs
 from benchmarks.quality.variations import DataVariation, vary_cohort
 from mtfed.codec import Model
 from mtfed.learning.affinity import update_affinity
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.optimizer import create_optimizer
-from mtfed.protocol.base import Struct
+from mtfed.learning.state import format_state
+from mtfed.protocol.base import Struct, encode
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import Settings
@@ -149,7 +151,7 @@ class BenchmarkFederation(InProcessFederation):
             task for task, head in manifest.heads.items() if head.changed_version == manifest.version
         ]
         affinity = update_affinity(plan, {task: self.model.heads[task] for task in fresh_tasks})
-        self.manifest = replace(manifest, learning_state=replace(manifest.learning_state, affinity=affinity))
+        self.manifest = replace(manifest, learning_state=format_state(replace(self.state, affinity=affinity)))
         return self.manifest
 
     def compute_test_outputs(self) -> Outputs:
@@ -188,9 +190,10 @@ def _shuffle_affinity(plan: RoundPlan, seed: int) -> RoundPlan:
     renamed = dict(zip(order, [*order[1:], order[0]], strict=True))
     affinity = {
         renamed[task]: {renamed[other]: value for other, value in row.items()}
-        for task, row in plan.learning_state.affinity.items()
+        for task, row in get_state(plan).affinity.items()
     }
-    return replace(plan, learning_state=replace(plan.learning_state, affinity=affinity))
+    directive = replace(get_directive(plan), state=replace(get_state(plan), affinity=affinity))
+    return replace(plan, directive=encode(directive))
 
 
 def _scale_deltas(factor: float, _site_id: str, result: TrainingResult) -> TrainingResult:

@@ -9,6 +9,7 @@ from benchmarks.quality.federation import BenchmarkFederation, Run
 from benchmarks.quality.gaps import write_outputs
 from benchmarks.quality.scoring import TaskResult
 from benchmarks.quality.workers import create_payloads
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.rounds import RoundPlan
@@ -56,7 +57,7 @@ def record_run(
                     federation.save_checkpoint(final_checkpoint)
             evaluation = Evaluation(
                 version=version,
-                rate=plan.rate,
+                rate=get_directive(plan).rate,
                 refused_round_count=plan.round_number - version,
                 tasks=federation.cohort.measure_outputs(outputs),
             )

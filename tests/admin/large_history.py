@@ -7,7 +7,7 @@ from mtfed.protocol.admin_api import ClusterStatus, MissingSite, ReplicaStatus, 
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, ReplicaAddress
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import LearningState, TaskSettings
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest, Refusal, RoundResult
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import DeclineReason
@@ -51,7 +51,7 @@ def create_manifest():
             for site in SITE_IDS
         ),
         heads=dict.fromkeys(TASKS, head),
-        learning_state=LearningState(affinity={task: dict.fromkeys(TASKS, 0.5) for task in TASKS}),
+        learning_state={"affinity": {task: dict.fromkeys(TASKS, 0.5) for task in TASKS}},
     )
 
 

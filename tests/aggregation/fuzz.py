@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, RequestError, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
@@ -74,6 +75,7 @@ def run_fuzzer(parser, case_count):
                 validate_update(LAYOUT, plan, site_id=SITE_IDS[0], payload=mutant)
             else:
                 manifest = decode(mutant, Manifest)
+                read_state(manifest)
         except expected_error:
             refused_count += 1
             continue

@@ -3,11 +3,14 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.affinity import select_lending_tasks, update_affinity
+from mtfed.learning.directive import get_state
 from mtfed.learning.heads import WARMUP_ROUND_COUNT
+from mtfed.learning.state import LearnerState
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.learning import LearningState, TaskSettings
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
+from tests.aggregation.directives import replace_directive
 from tests.aggregation.federation import TASKS, Federation
 
 
@@ -18,8 +21,8 @@ def create_heads(**cosines):
 
 def converge_affinity(plan, heads):
     for _ in range(300):
-        plan = replace(plan, learning_state=LearningState(affinity=update_affinity(plan, heads)))
-    return plan.learning_state.affinity
+        plan = replace_directive(plan, state=LearnerState(affinity=update_affinity(plan, heads)))
+    return get_state(plan).affinity
 
 
 def declare_relation(value):
@@ -48,7 +51,7 @@ def test_a_correlation_from_few_labels_selects_no_lender():
 
 def test_affinity_is_unchanged_while_one_head_of_a_pair_is_stale():
     affinity = {"a": {"a": 1.0, "b": 0.4}, "b": {"a": 0.4, "b": 1.0}}
-    plan = replace(Federation().plan_round(), learning_state=LearningState(affinity=affinity))
+    plan = replace_directive(Federation().plan_round(), state=LearnerState(affinity=affinity))
     assert update_affinity(plan, create_heads(a=1)) == affinity
 
 
@@ -66,7 +69,7 @@ def test_two_related_tasks_of_one_size_lend_each_other_strength():
 
 def test_a_declared_relation_is_the_first_affinity_and_lends_once_the_lender_is_fitted():
     federation = Federation(declare_relation(-0.8))
-    assert federation.plan_round().learning_state.affinity == {
+    assert get_state(federation.plan_round()).affinity == {
         "common": {"common": 1, "rare": -0.8},
         "rare": {"common": -0.8, "rare": 1},
     }
@@ -80,7 +83,7 @@ def test_a_relation_can_be_declared_changed_and_withdrawn_in_a_running_federatio
     for value in (0.8, -0.5, None):
         federation.commit_round()
         federation.settings = declare_relation(value) if value else Settings(tasks=TASKS)
-        assert federation.plan_round().learning_state.affinity["common"]["rare"] == (value or 0)
+        assert get_state(federation.plan_round()).affinity["common"]["rare"] == (value or 0)
 
 
 @pytest.mark.parametrize(("label_count", "expected"), [(1, 0.8), (10**6, -0.2)])

@@ -10,7 +10,10 @@ from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
 from mtfed.codec import apply_step, compute_training_encoder, hash_model, parse_model, serialize_model
+from mtfed.learning.directive import get_directive
+from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
@@ -19,6 +22,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size
 from mtfed.updates.sums import UpdateSum
+from tests.aggregation.directives import replace_directive
 from tests.aggregation.federation import (
     LARGE_DEFINITION,
     LAYOUT,
@@ -80,7 +84,7 @@ def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state()
         model = federation.commit_payloads(
             plan,
             federation.create_payloads(plan),
-            optimizer_factory=lambda _: [NesterovMomentum(0.5, learning_rate=2)],
+            learner=create_learner(lambda _: [NesterovMomentum(0.5, learning_rate=2)]),
         ).model
         np.testing.assert_allclose(model.encoder, expected, atol=1e-3)
         velocity = 0.5 * velocity + mean_delta
@@ -129,13 +133,12 @@ def compute_golden_hash():
     federation = Federation(Settings(tasks=tasks), definition=LARGE_DEFINITION)
     for _ in range(5):
         # The plan records these values, so they need not be bit-exact.
-        plan = replace(
-            federation.plan_round(),
+        plan = replace_directive(
+            replace(federation.plan_round(), task_weights={"common": 0.75, "rare": 0.25}),
             rate=0.75,
             step_factor=0.5,
             weight_decay=0.125,
             whitening_damping=0.25,
-            task_weights={"common": 0.75, "rare": 0.25},
         )
         manifest = federation.commit_payloads(plan, federation.create_payloads(plan, SITE_IDS[:8])).manifest
     assert manifest.heads["rare"].lending_tasks == ("common",)
@@ -163,9 +166,9 @@ def test_a_head_below_its_quorum_is_stale_and_bit_identical(absent_count, is_sta
         return (
             federation.model.heads["rare"].tobytes(),
             federation.model.training_heads["rare"].tobytes(),
-            federation.manifest.learning_state.squared_errors["rare"],
-            encode(federation.manifest.learning_state.tasks["rare"]),
-            federation.manifest.learning_state.affinity["rare"],
+            read_state(federation.manifest).squared_errors["rare"],
+            encode(read_state(federation.manifest).tasks["rare"]),
+            read_state(federation.manifest).affinity["rare"],
         )
 
     for _ in range(4):
@@ -191,7 +194,7 @@ def test_the_weights_of_a_fresh_training_head_decay_but_not_its_bias():
     for result in results.values():
         result.tasks["rare"]["training_delta"] = 0
     head = federation.commit_results(plan, results).model.training_heads["rare"]
-    factor = 1 - 0.5 * plan.weight_decay
+    factor = 1 - 0.5 * get_directive(plan).weight_decay
     assert factor < 1
     np.testing.assert_allclose(head, [*(factor * parent[:-1]), parent[-1]], rtol=1e-6)
 

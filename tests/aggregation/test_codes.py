@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.codec import compute_training_encoder
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum, encode_rotated
+from mtfed.learning.lifecycle import create_learner
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
@@ -47,7 +48,7 @@ def commit_delta(federation, rms, *, retry_rms=()):
     results = {
         site_id: dataclasses.replace(result, coefficients=delta) for site_id, result in results.items()
     }
-    model = federation.commit_results(plan, results, optimizer_factory=lambda _: []).model
+    model = federation.commit_results(plan, results, learner=create_learner(lambda _: [])).model
     change = compute_training_encoder(federation.layout, model) - model.encoder
     size = federation.layout.tensors[0].size
     return np.linalg.norm(change[:size] - delta[:size]) / np.linalg.norm(delta[:size])

@@ -13,16 +13,19 @@ from sklearn.metrics import roc_auc_score
 
 from mtfed.codec import get_head, get_training_head
 from mtfed.data.dataset import Dataset
+from mtfed.learning.directive import get_state
 from mtfed.learning.heads import update_heads
 from mtfed.learning.lending import _WEIGHT_VARIANCE
+from mtfed.learning.state import TaskRecord, read_state
 from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.sampling import RowSampler
-from mtfed.protocol.learning import TaskSettings, TrainingSettings
+from mtfed.protocol.learning import TaskSettings, TaskState, TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.tasks.statistics import NOISE_SCALE, create_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult
+from tests.aggregation.directives import replace_directive, replace_state
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch", "endless_cycle")
@@ -103,7 +106,7 @@ def create_federation(tasks, rows_by_task, **training):
 def run_rounds(federation, sites, round_count):
     """Return the heads after rounds at the full rate."""
     for _ in range(round_count):
-        plan, results = replace(federation.plan_round(), rate=1.0), {}
+        plan, results = replace_directive(federation.plan_round(), rate=1.0), {}
         for site_id, site in sites.items():
             directive = create_assignment(plan, site_id, seconds_remaining=1).directive
             results[site_id] = TrainingResult(
@@ -125,8 +128,9 @@ def test_a_head_of_an_earlier_release_keeps_its_error_while_the_embedding_norm_i
     embeddings = embedding_norm * embeddings
     federation, sites = create_federation({"task": REGRESSION}, [split_rows((embeddings, labels), 2)])
     run_rounds(federation, sites, 8)
-    state = replace(federation.manifest.learning_state, tasks=UNSET, embedding_norm=UNSET)
-    federation.manifest = replace(federation.manifest, learning_state=state)
+    state = replace(read_state(federation.manifest), embedding_norm=UNSET)
+    state = state.replace_task_fields("head", {"task": TaskState()})
+    federation.manifest = replace_state(federation.manifest, state)
     heads = [federation.model.heads["task"], *(run_rounds(federation, sites, 1)["task"] for _ in range(5))]
     errors = [np.mean(np.square(embeddings @ head[:-1] + head[-1] - labels)) for head in heads]
     assert max(errors) < 1.01 * errors[0]
@@ -251,7 +255,7 @@ def iterate_noisy_heads(embeddings, labels, rows_per_subject=1, *, draw_count=8)
         federation, _ = create_federation({"task": BINARY}, [split_rows(first_rows, 180)])
         generator, error_generator = np.random.default_rng(seed), np.random.default_rng([seed, 1])
         for _ in range(12):
-            plan = replace(federation.plan_round(), rate=0.1)
+            plan = replace_directive(federation.plan_round(), rate=0.1)
             directive = create_assignment(plan, "0", seconds_remaining=1).directive
             terms = create_site_terms(federation, directive, "task", embeddings, labels, rows_per_subject)
             scale = NOISE_SCALE * (180 / plan.noise_site_counts["task"]) ** 0.5
@@ -265,12 +269,11 @@ def iterate_noisy_heads(embeddings, labels, rows_per_subject=1, *, draw_count=8)
                 federation.model, heads={"task": fresh.head}, training_heads={"task": fresh.training_head}
             )
             state = replace(
-                plan.learning_state,
-                tasks={"task": fresh.state},
-                squared_errors={"task": fresh.squared_error},
+                get_state(plan),
+                tasks={"task": TaskRecord(head=fresh.state, squared_error=fresh.squared_error)},
                 embedding_norm=1.0,
             )
-            federation.manifest = replace(federation.manifest, learning_state=state)
+            federation.manifest = replace_state(federation.manifest, state)
         yield fresh.head
 
 

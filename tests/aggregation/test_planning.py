@@ -6,6 +6,8 @@ from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, select_members
+from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.state import read_state
 from mtfed.learning.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
@@ -13,6 +15,7 @@ from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettin
 from mtfed.protocol.rounds import PLAN_VERSION, Assignment, OutdatedPlanError, RoundPlan, decode_plan
 from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.updates.assignments import create_assignment
+from tests.aggregation.directives import replace_directive
 from tests.aggregation.federation import RARE_SITE_IDS, SITE_IDS, TASKS, Federation
 
 LABEL_COUNTS = strategies.dictionaries(
@@ -103,9 +106,9 @@ def test_an_overstated_count_is_capped(task):
     for count in (10**6, 10**12):
         federation.label_counts[SITE_IDS[0]][task] = count
         plans.append(federation.plan_round())
-    cycle = replace(plans[1].learning_state.cycle, label_counts=plans[0].learning_state.cycle.label_counts)
-    state = replace(plans[1].learning_state, cycle=cycle)  # Growth is measured on the uncapped counts.
-    assert plans[0] == replace(plans[1], members=plans[0].members, learning_state=state)
+    cycle = replace(get_state(plans[1]).cycle, label_counts=get_state(plans[0]).cycle.label_counts)
+    state = replace(get_state(plans[1]), cycle=cycle)  # Growth is measured on the uncapped counts.
+    assert plans[0] == replace_directive(replace(plans[1], members=plans[0].members), state=state)
     assert plans[0].members[SITE_IDS[0]].label_counts == plans[1].members[SITE_IDS[0]].label_counts
     assert plans[0].members[SITE_IDS[0]].label_counts[task] < 10**6
 
@@ -136,7 +139,7 @@ def test_an_overstated_count_does_not_hide_the_growth_of_the_other_sites():
         federation.label_counts[site_id]["rare"] *= 10
     for _ in range(2):
         federation.commit_round(SITE_IDS[1:])
-    assert federation.manifest.learning_state.cycle.reason is CycleReason.GROWTH
+    assert read_state(federation.manifest).cycle.reason is CycleReason.GROWTH
 
 
 def test_a_higher_cap_is_no_growth_of_a_large_site():
@@ -145,7 +148,7 @@ def test_a_higher_cap_is_no_growth_of_a_large_site():
     for count in (100, 150, 150, 150):
         federation.label_counts["small"] = dict.fromkeys(TASKS, count)
         federation.commit_round(list(label_counts))
-    assert federation.manifest.learning_state.cycle.reason is CycleReason.START
+    assert read_state(federation.manifest).cycle.reason is CycleReason.START
 
 
 @pytest.mark.parametrize("site_count", [3, 240])
@@ -208,11 +211,14 @@ def test_a_plan_of_an_earlier_format_version_is_refused(format_version):
 def test_a_later_cycle_has_a_stronger_decay_only_while_no_head_is_stale():
     """The decay would erase features that only the stale head needs."""
     federation = Federation(label_counts={site_id: dict.fromkeys(TASKS, 50) for site_id in SITE_IDS})
-    while not federation.commit_round().manifest.learning_state.cycle.has_ended:
+    while not read_state(federation.commit_round().manifest).cycle.has_ended:
         pass
     federation.retraining_count += 1
     fresh_plan = federation.plan_round()
     federation.settings = Settings(tasks=TASKS | {"rare": replace(TASKS["rare"], quorum=len(SITE_IDS) + 1)})
     assert federation.commit_round().manifest.stale_tasks == ("rare",)
     stale_plan = federation.plan_round()
-    assert fresh_plan.weight_decay / fresh_plan.rate > 3 * stale_plan.weight_decay / stale_plan.rate
+    assert (
+        get_directive(fresh_plan).weight_decay / get_directive(fresh_plan).rate
+        > 3 * get_directive(stale_plan).weight_decay / get_directive(stale_plan).rate
+    )

@@ -10,14 +10,17 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import UNCHANGED_STEP
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.schedule import plan_cycle
 from mtfed.learning.shift import select_validation_scope
+from mtfed.learning.state import read_state
 from mtfed.model.noise import derive_key
 from mtfed.model.training.validation import add_shared_noise, add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from mtfed.updates.assignments import create_assignment
+from tests.aggregation.directives import replace_state
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 MAXIMUM_CYCLE_LENGTH = 80
@@ -60,7 +63,7 @@ class ValidatingFederation(Federation):
                         terms, TASKS["common"], scope, key=key, site_count=plan.noise_site_counts[task]
                     )
             self.commit_results(plan, results)
-            if (cycle := plan.learning_state.cycle).base_version == plan.base_version:
+            if (cycle := get_state(plan).cycle).base_version == plan.base_version:
                 reasons.append(cycle.reason)
         return reasons
 
@@ -69,7 +72,7 @@ class ValidatingFederation(Federation):
         reasons = []
         for _ in range(MAXIMUM_CYCLE_LENGTH):
             reasons += self.run_rounds(1, **options)
-            if self.manifest.learning_state.cycle.has_ended:
+            if read_state(self.manifest).cycle.has_ended:
                 return reasons + self.run_rounds(2, **options)
         raise AssertionError(f"the cycle has not ended after {MAXIMUM_CYCLE_LENGTH} rounds")
 
@@ -95,9 +98,9 @@ def federation(converged_federation):
 def test_a_cycle_ends_and_its_rate_falls(label_count):
     federation, rates = Federation(label_counts={site_id: {"common": label_count} for site_id in "ab"}), []
     while (plan := federation.plan_round()).code and len(rates) < MAXIMUM_CYCLE_LENGTH:
-        rates.append(plan.rate)
+        rates.append(get_directive(plan).rate)
         federation.commit_round()
-    assert (plan.code, plan.rate) == (None, 0)
+    assert (plan.code, get_directive(plan).rate) == (None, 0)
     assert 0 < rates[-1] < 0.2 * max(rates) <= 0.2
 
 
@@ -124,7 +127,7 @@ def test_a_head_is_converged_after_the_cycle_and_stale_below_its_quorum(federati
     manifest, heads = aggregate.manifest, aggregate.manifest.heads
     assert (aggregate.step, aggregate.optimizer_state) == (UNCHANGED_STEP, None)
     assert (manifest.version, manifest.model_hash) == (parent.version + 1, parent.model_hash)
-    assert manifest.learning_state.tasks == parent.learning_state.tasks
+    assert read_state(manifest).tasks == read_state(parent).tasks
     assert (heads["common"].is_stale, bool(heads["common"].is_converged)) == (False, True)
     assert (heads["rare"].is_stale, bool(heads["rare"].is_converged)) == (is_stale, not is_stale)
     assert heads["rare"].changed_version == parent.heads["rare"].changed_version < parent.version
@@ -143,9 +146,9 @@ def test_sites_that_join_late_do_not_raise_the_rate_of_fine_tuning():
     label_counts, federation.label_counts = federation.label_counts, {}
     federation.label_counts.update(itertools.islice(label_counts.items(), 3))
     federation.run_rounds(2)
-    peak_rate, federation.label_counts = federation.manifest.learning_state.cycle.peak_rate, label_counts
+    peak_rate, federation.label_counts = read_state(federation.manifest).cycle.peak_rate, label_counts
     assert federation.run_rounds(3) == [CycleReason.GROWTH]
-    assert federation.manifest.learning_state.cycle.peak_rate == peak_rate
+    assert read_state(federation.manifest).cycle.peak_rate == peak_rate
 
 
 def test_a_request_starts_one_cycle(federation):
@@ -290,7 +293,7 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
     """Two slow sites take turns in the validation rounds."""
     federation, reasons = create_federation_with_two_large_sites(), []
     for round_index in range(3 * MAXIMUM_CYCLE_LENGTH):
-        cycle = federation.manifest.learning_state.cycle
+        cycle = read_state(federation.manifest).cycle
         site_ids = [site_id for index, site_id in enumerate(SITE_IDS[:7]) if index not in slow_indexes]
         if cycle and cycle.has_ended and not federation.plan_round().code:
             site_ids.append(SITE_IDS[slow_indexes[round_index % len(slow_indexes)]])
@@ -304,7 +307,7 @@ def test_a_large_site_that_is_back_for_the_end_of_a_return_cycle_starts_another(
     federation.label_counts[SITE_IDS[0]]["common"] = label_count
     federation.finish_cycle(site_ids=SITE_IDS[2:7])
     assert federation.run_rounds(2) == [CycleReason.RETURN]
-    while federation.plan_round().rate > 0.015:
+    while get_directive(federation.plan_round()).rate > 0.015:
         federation.run_rounds(1, site_ids=SITE_IDS[1:7])
     assert federation.finish_cycle() == [CycleReason.RETURN]
 
@@ -364,14 +367,14 @@ def test_sites_that_miss_their_cycle_start_another_after_a_withdrawal_or_an_upgr
     federation.finish_cycle(site_ids=SITE_IDS[3:])
     federation.run_rounds(1)
     assert federation.run_rounds(1, site_ids=SITE_IDS[3:], slow_sites=SITE_IDS[:3]) == [CycleReason.RETURN]
-    label_counts, state = copy.deepcopy(federation.label_counts), federation.manifest.learning_state
+    label_counts, state = copy.deepcopy(federation.label_counts), read_state(federation.manifest)
     if event == "withdrawal":
         for site_id in SITE_IDS[:3]:
             del federation.label_counts[site_id]["rare"]
     else:
         attempts = {"rare": replace(state.cycle.return_attempts["rare"], pending_sites=UNSET)}
         state = replace(state, cycle=replace(state.cycle, return_attempts=attempts))
-        federation.manifest = replace(federation.manifest, learning_state=state)
+        federation.manifest = replace_state(federation.manifest, state)
     federation.finish_cycle(site_ids=SITE_IDS[3 * (event == "upgrade") :])
     federation.label_counts = label_counts
     assert federation.run_rounds(2) == [CycleReason.RETURN]
@@ -384,8 +387,7 @@ def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trai
     while federation.manifest.version < 300:
         plan = federation.plan_round()
         is_down = (
-            bool(plan.code)
-            and plan.base_version - plan.learning_state.cycle.base_version >= trained_round_count
+            bool(plan.code) and plan.base_version - get_state(plan).cycle.base_version >= trained_round_count
         )
         if federation.run_rounds(1, site_ids=SITE_IDS[3 * is_down :]):
             versions.append(plan.base_version)
@@ -398,7 +400,7 @@ def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(),
     reasons = []
     for _ in range(round_count):
         plan = federation.plan_round()
-        age = plan.base_version - plan.learning_state.cycle.base_version
+        age = plan.base_version - get_state(plan).cycle.base_version
         missing_sites = {*absent_sites, *(slow_sites if plan.code and age >= trained_round_count else ())}
         reasons += federation.run_rounds(
             1, site_ids=sorted(plan.members.keys() - missing_sites), slow_sites=slow_sites
@@ -480,9 +482,9 @@ def test_an_overstated_count_neither_skews_coverage_nor_hides_a_return(stated_co
 
 
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
-    state = federation.manifest.learning_state
+    state = read_state(federation.manifest)
     state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.manifest = replace_state(federation.manifest, state)
     assert federation.finish_cycle(site_ids=SITE_IDS[3:]) + federation.run_rounds(1) == [CycleReason.START]
     assert federation.manifest.stale_tasks == ("rare",)
     assert federation.finish_cycle() == [CycleReason.RETURN]
@@ -500,10 +502,10 @@ def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_eve
 def test_an_upgrade_finds_a_diverged_builtin_encoder_without_metrics(
     federation, encoder, embedding_norm, reason
 ):
-    state = federation.manifest.learning_state
+    state = read_state(federation.manifest)
     state = replace(state, embedding_norm=embedding_norm, cycle=replace(state.cycle, head_lags=UNSET))
     base, definition = (
-        replace(federation.manifest, learning_state=state),
+        replace_state(federation.manifest, state),
         replace(DEFINITION, encoder=encoder),
     )
     assert plan_cycle(definition, base, {}, event_count=10**4, retraining_count=0).reason is reason
@@ -565,7 +567,7 @@ def test_a_month_of_ordinary_outages_starts_no_cycle():
     ("age", "reason"), [(0, CycleReason.DIVERGENCE), (1, CycleReason.DIVERGENCE), (2, CycleReason.NEW_TASK)]
 )
 def test_another_cycle_does_not_cancel_the_reset_of_a_diverged_model(federation, age, reason):
-    base, state = federation.manifest, federation.manifest.learning_state
+    base, state = federation.manifest, read_state(federation.manifest)
     cycle = replace(state.cycle, reason=CycleReason.DIVERGENCE, base_version=base.version - age)
-    base = replace(base, learning_state=replace(state, cycle=cycle))
+    base = replace_state(base, replace(state, cycle=cycle))
     assert plan_cycle(DEFINITION, base, {"new": 1}, event_count=10**4, retraining_count=0).reason is reason

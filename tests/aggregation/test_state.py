@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from mtfed.learning.state import parse_state, serialize_state
+from mtfed.learning.optimizer_state import parse_state, serialize_state
 from mtfed.protocol.errors import FormatError
 
 TENSORS = {"b": np.float32([4, 5]), "a": np.float32([1, 2, 3])}

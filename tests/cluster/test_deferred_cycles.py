@@ -1,5 +1,6 @@
 """A head whose next cycle is deferred meets its quorum and is not stale, so it needs an alert."""
 
+from mtfed.learning.state import read_state
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.simulation.cluster import ClusterOptions
 from tests.cluster.validating_sites import SITE_ID
@@ -51,7 +52,7 @@ async def test_a_site_that_is_down_for_just_the_training_rounds_starts_another_c
         version += round_count
         await apply_settings(cluster, encoder_quorum=encoder_quorum)
         await train_until(cluster, version)
-        return (await cluster.admin.get_manifest(version)).learning_state.cycle
+        return read_state(await cluster.admin.get_manifest(version)).cycle
 
     async def restart_site():
         """Restart the site, and let it deliver one validation round."""

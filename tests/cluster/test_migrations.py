@@ -16,6 +16,7 @@ from mtfed.coordinator.replica import run_replica
 from mtfed.data.dataset import load_dataset
 from mtfed.data.schema import read_features, write_features
 from mtfed.learning.schedule import RESTART_PEAK_RATE
+from mtfed.learning.state import read_state
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.export import load_export
@@ -108,7 +109,7 @@ async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
     after = await compute_exported_outputs(cluster.admin, 4, tmp_path, small_cohort)
     assert before.std(axis=0).min() > 0
     np.testing.assert_allclose(after, before, atol=1e-4)
-    cycle = (await cluster.admin.get_manifest(5)).learning_state.cycle
+    cycle = read_state(await cluster.admin.get_manifest(5)).cycle
     assert (cycle.base_version, cycle.peak_rate >= RESTART_PEAK_RATE) == (4, True)
 
     await apply_changes(cluster, features=(*features[::-1], *create_absent_features(300)), last_version=7)
@@ -183,7 +184,7 @@ async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_c
     await cluster.wait_for_version(17)
     assert (await get_site_status(cluster.admin, unprepared.name)).decline_reason == "policy"
     manifest = await cluster.admin.get_manifest(4)
-    assert (len(manifest.updates), manifest.learning_state.cycle.peak_rate) == (2, 1.0)
+    assert (len(manifest.updates), read_state(manifest).cycle.peak_rate) == (2, 1.0)
 
     permit_encoder(unprepared)
     await unprepared.kill()
@@ -273,7 +274,7 @@ async def test_a_migration_before_the_first_round_serves_every_command(start_clu
         assert "migration" in (await asyncio.to_thread(invoke_successfully, *arguments)).output
     await cluster.add_sites({path.name: path for path in sorted((small_cohort / "sites").iterdir())[:3]})
     await cluster.wait_for_version(3)
-    assert (await cluster.admin.get_manifest(2)).learning_state.cycle.peak_rate == pytest.approx(1, abs=0.01)
+    assert read_state(await cluster.admin.get_manifest(2)).cycle.peak_rate == pytest.approx(1, abs=0.01)
     state = cluster.sites["site-000"].state
     await wait_for_installation(state, 3)
     await cluster.sites["site-000"].stop()

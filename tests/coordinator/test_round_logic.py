@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.rounds import round_logic
-from mtfed.protocol.learning import LearningState, TaskSettings
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
@@ -23,7 +23,7 @@ PLAN = RoundPlan(
     quorums=Quorums(encoder=3, heads={"common": 2, "rare": 2}),
     task_weights={},
     total_label_counts={},
-    learning_state=LearningState(),
+    directive=b"",
     code=None,
     noise_site_counts={},
 )

@@ -11,6 +11,7 @@ from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_missing_key_holders, describe_stall, list_site_statuses
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.learning.directive import get_state
 from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase
 from mtfed.storage.records import SiteRecord
@@ -68,7 +69,7 @@ def test_a_task_names_the_sites_that_crash_in_every_cycle(trained_round_count):
     federation = Federation(label_counts={site_id: {"rare": 50} for site_id in SITES})
     for _ in range(150):
         plan = federation.plan_round()
-        age = plan.base_version - plan.learning_state.cycle.base_version
+        age = plan.base_version - get_state(plan).cycle.base_version
         offline_sites = ("a", "b", "c") if plan.code and age >= trained_round_count else ()
         plan, site_ids = replace(plan, offline_sites=offline_sites), sorted(SITES.keys() - offline_sites)
         federation.commit_results(plan, {item: federation.create_result(plan, item) for item in site_ids})

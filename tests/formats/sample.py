@@ -21,6 +21,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.export import export_version
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.coordinator.replica import run_replica
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import format_json
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.configuration import format_toml
@@ -103,7 +104,7 @@ async def _write_sample(directory, port):
         await _add_sites(directory, admin, _SITE_IDS[2:])
         await train_sites(directory, admin, _LAST_VERSION, encoder_quorum=None, round_seconds=600.0)
         manifest = await admin.get_manifest()
-        assert manifest.answers and manifest.learning_state.cycle.has_ended
+        assert manifest.answers and read_state(manifest).cycle.has_ended
         (directory / "invitation.json").write_bytes(format_json(await admin.invite_site("invited")))
         await admin.invite_site("revoked")
         await create_backup(admin, directory / "backup")

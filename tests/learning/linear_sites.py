@@ -7,6 +7,7 @@ from mtfed.aggregation.migration import migrate_version
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, CHANNEL_COUNT, LOG_COUNT
 from mtfed.data.schema import write_features
+from mtfed.learning.state import read_state
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
@@ -74,7 +75,7 @@ def finish_cycle(federation, **options):
     """Run rounds until one only validates. Another rate can make a round's sum overflow."""
     for _ in range(40):
         try:
-            if federation.run_round(**options).learning_state.cycle.has_ended:
+            if read_state(federation.run_round(**options)).cycle.has_ended:
                 return
         except RoundRefusedError as error:
             assert error.reason is RefusalReason.IMPLAUSIBLE_SUM

@@ -4,6 +4,7 @@ from unittest import mock
 
 import pytest
 
+from mtfed.learning.state import read_state
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
@@ -33,7 +34,7 @@ def train_after_growth(directory, growth, *, seed=0):
     for _ in range(8):
         manifest = federation.run_round()
         assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
-    return manifest.learning_state, compute_skill(federation, "value", create_rows(4000, LABELS, seed=999))
+    return read_state(manifest), compute_skill(federation, "value", create_rows(4000, LABELS, seed=999))
 
 
 @pytest.mark.parametrize("growth", [6, 1.8, 0.4])

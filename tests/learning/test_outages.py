@@ -2,6 +2,7 @@
 
 import pytest
 
+from mtfed.learning.state import read_state
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
     BINARY,
@@ -29,7 +30,7 @@ def test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it
     head = federation.run_round().heads["rare"]
     assert (head.state, head.changed_version, len(head.withheld_sites)) == ("stale", 5, 7)
     manifest = federation.run_round()
-    assert (manifest.learning_state.cycle.reason, manifest.heads["rare"].state) == (
+    assert (read_state(manifest).cycle.reason, manifest.heads["rare"].state) == (
         CycleReason.RETURN,
         "fresh",
     )

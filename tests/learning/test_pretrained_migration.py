@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.upgrade import is_measurement_round
-from mtfed.protocol.learning import LearningState
 from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value
 
 
@@ -13,5 +12,5 @@ def test_a_first_cycle_without_heads_has_no_measurement_round_after_version_0(tm
     datasets = [create_rows(300, {"days": define_value(0)}, seed=seed) for seed in range(2)]
     federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
     # Such a migration leaves a version without a cycle, heads or a pending change.
-    federation.manifest = replace(federation.manifest, version=20, learning_state=LearningState())
+    federation.manifest = replace(federation.manifest, version=20, learning_state={})
     assert not is_measurement_round(federation.open_round(), federation.model, {})

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.learning.state import read_state
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import finish_cycle
 from tests.learning.test_stability import TASKS, compute_lowest_r2, create_validating_sites
@@ -25,7 +26,7 @@ def test_a_task_that_was_removed_during_a_divergence_cycle_returns_with_a_cleare
     federation.apply_settings(replace(settings, tasks=dict(list(TASKS.items())[2:])))
     federation.retraining_count += 1
     finish_cycle(federation)
-    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
     federation.apply_settings(settings)
     idle_tasks = federation.open_round().untrained_tasks
     finish_cycle(federation)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.learning.ranking import VersionRanking
+from mtfed.learning.state import read_state
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.training.validation import validate_model
@@ -19,6 +20,7 @@ from mtfed.protocol.validation import TaskValidation
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.tasks import create_task_type
+from tests.aggregation.directives import replace_state
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -120,11 +122,11 @@ def test_a_converged_model_is_scored_again_if_release_0_4_0_scored_it(tmp_path):
     federation = create_federation(tmp_path, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
     finish_cycle(federation)
-    state = federation.manifest.learning_state
+    state = read_state(federation.manifest)
     expected = state.cycle.validations["value"].summary
     stored = {"value": TaskValidation(summary=replace(expected, r2=0.99, is_clipped=None))}
     state = replace(state, cycle=replace(state.cycle, validations=stored))
-    federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.manifest = replace_state(federation.manifest, state)
     assert federation.run_round().heads["value"].parent_validation.r2 == pytest.approx(expected.r2, abs=0.01)
 
 
@@ -156,7 +158,7 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
     def rank_cycle():
         while True:
             ranking.add_version(extract_validation(encode(federation.run_round())))
-            cycle = federation.manifest.learning_state.cycle
+            cycle = read_state(federation.manifest).cycle
             if cycle.has_ended and cycle.base_version >= first_version:
                 return cycle
 
@@ -201,7 +203,7 @@ def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_pat
         federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
     finish_cycle(federation)
     set_sites(federation, {"sepsis": draw_labels})
-    assert not all(federation.run_round().learning_state.cycle.has_ended for _ in range(8))
+    assert not all(read_state(federation.run_round()).cycle.has_ended for _ in range(8))
 
 
 def rank_migration(directory, *, new_codes=(), value_factor=1.0, round_count=4):

@@ -10,9 +10,12 @@ from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.learning.divergence import list_diverged_tasks
-from mtfed.learning.optimizer import NesterovMomentum, create_optimizer
-from mtfed.protocol.learning import CycleReason
+from mtfed.learning.lifecycle import create_learner
+from mtfed.learning.optimizer import NesterovMomentum
+from mtfed.learning.state import read_state
+from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.updates.ranges import RangeOverflowError
+from tests.aggregation.directives import replace_state
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -52,7 +55,7 @@ def compute_lowest_r2(federation):
 
 def test_every_version_of_six_regression_tasks_at_small_sites_beats_a_constant(tmp_path):
     federation, scores = create_sites(tmp_path, 20, 200), []
-    while not federation.run_round().learning_state.cycle.has_ended:
+    while not read_state(federation.run_round()).cycle.has_ended:
         scores.append(compute_lowest_r2(federation))
     assert min(scores[1:]) > 0.5 and scores[-1] > 0.77
 
@@ -119,12 +122,13 @@ def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None, has_m
     federation = create_sites(directory, 2, 2000, seed=seed)
     for index in range(version):
         if pending_gain and index == version - 1:
-            federation._optimizer_factory = lambda _: [NesterovMomentum(0, learning_rate=pending_gain)]
-        state = federation.run_round().learning_state
-    federation._optimizer_factory = create_optimizer
-    state = replace(state, tasks=UNSET, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
+            federation.learner = create_learner(lambda _: [NesterovMomentum(0, learning_rate=pending_gain)])
+        state = read_state(federation.run_round())
+    federation.learner = create_learner()
+    state = state.replace_task_fields("head", dict.fromkeys(state.tasks, TaskState()))
+    state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
     federation.manifest, federation._optimizer_state = (
-        replace(federation.manifest, learning_state=state),
+        replace_state(federation.manifest, state),
         None,
     )
     if has_migration:
@@ -167,12 +171,12 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     finish_cycle(federation)
     assert compute_lowest_r2(federation) < -1000
     if cause == "upgrade":
-        state = federation.manifest.learning_state
+        state = read_state(federation.manifest)
         state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
-        federation.manifest = replace(federation.manifest, learning_state=state)
+        federation.manifest = replace_state(federation.manifest, state)
     federation.retraining_count += cause == "request"
     finish_cycle(federation)
-    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
     assert compute_lowest_r2(federation) > 0.75
 
 
@@ -189,9 +193,9 @@ def recover_from_weight_noise(tmp_path, noise_scale):
     noise = np.random.default_rng(0).normal(0, noise_scale, len(federation.model.encoder)).astype(np.float32)
     federation.model = dataclasses.replace(federation.model, encoder=federation.model.encoder + noise)
     finish_cycle(federation)
-    state = federation.manifest.learning_state
+    state = read_state(federation.manifest)
     state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.manifest = replace_state(federation.manifest, state)
     finish_cycle(federation)
     return compute_lowest_r2(federation)
 
@@ -202,13 +206,13 @@ def test_a_migration_after_an_upgrade_does_not_prevent_the_restart_of_a_diverged
     federation, stale_task = create_validating_sites(tmp_path), next(iter(TASKS))
     for _ in range(4):
         settings = federation.run_round().settings
-    state = federation.manifest.learning_state
+    state = read_state(federation.manifest)
     state = replace(state, embedding_norm=90.0, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.manifest = replace_state(federation.manifest, state)
     federation.apply_settings(replace(settings, tasks=TASKS | {stale_task: replace(REGRESSION, quorum=4)}))
     for _ in range(round_count):
         federation.run_round()
-    state = create_migrated_version(federation, tmp_path)[0].learning_state
+    state = read_state(create_migrated_version(federation, tmp_path)[0])
     if round_count < 2:
         assert (state.cycle.reason, state.cycle.peak_rate) == (CycleReason.DIVERGENCE, 1.0)
     else:
@@ -220,7 +224,7 @@ def test_a_migration_keeps_the_rate_of_the_cycle_that_it_interrupts(tmp_path, ve
     federation = create_sites(tmp_path, 2, 1000)
     for _ in range(version):
         federation.run_round()
-    cycle = create_migrated_version(federation, tmp_path)[0].learning_state.cycle
+    cycle = read_state(create_migrated_version(federation, tmp_path)[0]).cycle
     assert cycle.peak_rate == pytest.approx(expected_rate, abs=0.01)
 
 
@@ -240,7 +244,7 @@ def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_
     for _ in range(stale_round_count):
         with contextlib.suppress(RangeOverflowError):
             federation.run_round()
-    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
     tasks = TASKS | dict.fromkeys(stale_tasks, replace(REGRESSION, quorum=2))
     federation.apply_settings(replace(settings, tasks=tasks))
     for _ in range(2):
@@ -265,7 +269,7 @@ def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle
     finish_cycle(federation)
     federation.retraining_count += 1
     finish_cycle(federation)
-    assert federation.manifest.learning_state.cycle.reason is reason
+    assert read_state(federation.manifest).cycle.reason is reason
     assert compute_lowest_r2(federation) > 0.75
 
 

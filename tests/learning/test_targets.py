@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.learning.state import read_state
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
@@ -49,7 +50,7 @@ def test_a_cycle_under_the_default_policy_learns_every_task(tmp_path, holdout, s
     """Most of the 24 sites have fewer of the rare task's positives than the minimum."""
     sites = Cohort(5000, seed=1).split_sites(site_count)
     federation = create_federation(tmp_path, sites, policy=Policy())
-    while not federation.run_round().learning_state.cycle.has_ended:
+    while not read_state(federation.run_round()).cycle.has_ended:
         assert not federation.manifest.stale_tasks
     assert bool(federation.manifest.answers) == (site_count == 24)
     outputs = holdout.compute_outputs(federation)
@@ -114,7 +115,7 @@ def test_a_converged_federation_learns_shifted_labels_and_a_new_task(tmp_path, h
     for site_id, site in cohort.split_sites(3).items():
         federation.set_dataset(site_id, site)
     run_rounds(federation, 10)
-    assert federation.manifest.learning_state.cycle.base_version > 25
+    assert read_state(federation.manifest).cycle.base_version > 25
     federation.apply_settings(Settings(tasks=TASKS))
     run_rounds(federation, 10)
     expected = holdout.compute_scores(holdout.true_outputs)

@@ -9,6 +9,8 @@ from sklearn.metrics import log_loss
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import LAST
+from mtfed.learning.directive import get_directive
+from mtfed.learning.state import read_state
 from tests.learning import linear_sites
 from tests.learning.cohort import VALUE_CHANNELS
 from tests.learning.linear_sites import (
@@ -180,7 +182,9 @@ def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):
     federation = create_federation(tmp_path, {"sepsis": BINARY}, datasets)
     for _ in range(5):
         federation.run_round()
-    assert federation.open_round().step_factor > 0.15  # It is 0.04 if a subject counts as one row.
+    assert (
+        get_directive(federation.open_round()).step_factor > 0.15
+    )  # It is 0.04 if a subject counts as one row.
 
 
 def test_a_label_without_any_signal_ends_level_with_a_constant(tmp_path):
@@ -227,7 +231,7 @@ def test_the_noise_in_the_embedding_norm_does_not_replace_a_head_by_its_training
         datasets = [create_rows(60, labels, seed=10 * seed + index) for index in range(2)]
         federation, norms = create_federation(tmp_path, {"death": BINARY}, datasets, seed=seed), []
         for _ in range(12):
-            norms.append(federation.run_round().learning_state.embedding_norm)
+            norms.append(read_state(federation.run_round()).embedding_norm)
             model = federation.model
             assert not np.array_equal(model.heads["death"][:-1], model.training_heads["death"][:-1])
         assert max(norms[2:]) < 2.5 * min(norms[2:])
@@ -295,7 +299,7 @@ def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_tra
     datasets = [create_rows(600, labels, seed=seed) for seed in range(5)]
     federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY) | {"level": REGRESSION}, datasets)
     finish_cycle(federation)
-    states = federation.manifest.learning_state.tasks.values()
+    states = [record.head for record in federation.state.tasks.values()]
     assert min(state.cross_validation.confirmed_fraction for state in states) > 0.9
 
 

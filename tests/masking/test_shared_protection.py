@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation import aggregate, planning
+from mtfed.aggregation import planning
 from mtfed.coordinator.api.site_status import list_encoder_alerts
+from mtfed.learning import training_phase
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
@@ -32,13 +33,13 @@ CONSENTING_POLICY = Policy(allows_reduced_encoder_noise=True)
 @pytest.fixture
 def released_sums(monkeypatch):
     """The `RoundSums` of each training round."""
-    sums, compute_encoder_step = [], aggregate.compute_encoder_step
+    sums, compute_encoder_step = [], training_phase.compute_encoder_step
 
     def record_sums(*arguments, **options):
         sums.append(options["sums"])
         return compute_encoder_step(*arguments, **options)
 
-    monkeypatch.setattr(aggregate, "compute_encoder_step", record_sums)
+    monkeypatch.setattr(training_phase, "compute_encoder_step", record_sums)
     return sums
 
 
@@ -214,7 +215,7 @@ def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(
 ):
     """The key holders enforce that even if the plan does not cap the large site's weight."""
     monkeypatch.setattr(planning, "cap_site_weights", lambda weights, _: weights)
-    monkeypatch.setattr(planning, "limit_task_weights", lambda weights, *_, **__: (weights, 1.0))
+    monkeypatch.setattr(training_phase, "limit_task_weights", lambda weights, *_, **__: (weights, 1.0))
     federation = create_dominated_federation(tmp_path)
     plan = federation.open_round()
     assert len(plan.members) == 5 and plan.task_weights["common"] > 0.96

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.coordinator.api.status import _describe_cycle
+from mtfed.learning.directive import get_directive
+from mtfed.learning.state import read_state
 from mtfed.model.training import local_steps
 from mtfed.protocol.learning import AggregationSettings, CycleReason
 from mtfed.protocol.settings import Settings
@@ -99,7 +101,9 @@ def test_a_capped_weight_does_not_lower_the_noise_that_covers_the_other_sites(
         noise_scale = tasks[-1].noise_scale / tasks[-1].error_limit / plan.settings.training.step_count
         variance += (weight * noise_scale) ** 2
     assert subject_weights["large"] < subject_weights["site-0"] / 2
-    assert variance / subject_weights["site-0"] ** 2 >= 0.999 * min(3 * plan.event_counts["days"], 600)
+    assert variance / subject_weights["site-0"] ** 2 >= 0.999 * min(
+        3 * get_directive(plan).event_counts["days"], 600
+    )
 
 
 def test_a_cycle_of_withheld_rounds_is_incomplete_until_enough_sites_can_train(tmp_path):
@@ -113,18 +117,18 @@ def test_a_cycle_of_withheld_rounds_is_incomplete_until_enough_sites_can_train(t
 
     def get_state():
         settings = SettingsRecord(settings=federation.manifest.settings)
-        return _describe_cycle(federation.manifest.learning_state.cycle, settings).state
+        return _describe_cycle(read_state(federation.manifest).cycle, settings).state
 
     federation.run_round(absent_sites={"site-1"})
     for _ in range(18):
         manifest = federation.run_round(absent_sites={"site-1"})
         assert get_state() != "converged"
         assert list_encoder_alerts(manifest)
-    assert manifest.learning_state.cycle.has_ended  # The heads are not released without an end.
+    assert read_state(manifest).cycle.has_ended  # The heads are not released without an end.
 
     federation.run_round()
     manifest = federation.run_round()
-    cycle = manifest.learning_state.cycle
+    cycle = read_state(manifest).cycle
     assert cycle.reason is CycleReason.RETURN and cycle.peak_rate > 0.8
     while get_state() == "training":
         assert all(get_weights(manifest).values())
@@ -155,6 +159,6 @@ def test_recurring_absences_start_only_one_more_cycle(tmp_path):
     manifests = [
         federation.run_round(absent_sites={"site-0"} if index % 3 == 2 else ()) for index in range(42)
     ]
-    assert len({manifest.learning_state.cycle.base_version for manifest in manifests}) == 2
+    assert len({read_state(manifest).cycle.base_version for manifest in manifests}) == 2
     (alert,) = list_encoder_alerts(manifests[-1])
     assert "mtfed admin retrain" in alert

@@ -6,11 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.learning.directive import get_state
+from mtfed.learning.state import read_state
 from mtfed.model.training.validation import add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
 from mtfed.tasks import TASK_TYPES, create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
+from tests.aggregation.directives import replace_directive
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -27,7 +30,7 @@ def federation(sites, tmp_path):
     federation = create_federation(tmp_path, sites)
     for site_id, site in sites.items():
         federation.set_dataset(site_id, site, Policy())
-    while not federation.run_round().learning_state.cycle.has_ended:
+    while not read_state(federation.run_round()).cycle.has_ended:
         pass
     return federation
 
@@ -60,17 +63,17 @@ def test_sites_report_once_on_a_model_and_a_shift_still_starts_a_cycle(federatio
     for _ in range(4):
         values = collect_terms(federation, federation.open_round())["site-0"]
         sent_names.update(name for name in values.dtype.names if values[name])
-        assert federation.run_round().learning_state.cycle.has_ended
+        assert read_state(federation.run_round()).cycle.has_ended
     assert sent_names == {"changed_site_count", "loss_change", "loss_change_variance"}
-    assert federation.run_round().learning_state.cycle.reason is CycleReason.SHIFT
+    assert read_state(federation.run_round()).cycle.reason is CycleReason.SHIFT
 
 
 @pytest.mark.parametrize(("scope", "name"), [("report", "loss_sum"), ("loss_change", "loss_change")])
 def test_the_other_sites_noise_stays_in_the_difference_of_two_sums_on_one_model(federation, scope, name):
     plan = federation.open_round()
-    cycle = plan.learning_state.cycle
+    cycle = get_state(plan).cycle
     due = {"common": replace(cycle.validations["common"], check_version=1)} if scope == "loss_change" else {}
-    plan = replace(plan, learning_state=replace(plan.learning_state, cycle=replace(cycle, validations=due)))
+    plan = replace_directive(plan, state=replace(get_state(plan), cycle=replace(cycle, validations=due)))
     sums = []
     for round_number in range(100, 130):
         terms = collect_terms(federation, replace(plan, round_number=round_number))

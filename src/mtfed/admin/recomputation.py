@@ -14,7 +14,6 @@ from mtfed.aggregation.answers import get_held_terms, validate_answer
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
-from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan, decode_plan
 from mtfed.storage.blobs import BlobStore
@@ -95,4 +94,4 @@ def _check_summaries(
 def _keep_exact_fields(manifest: Manifest) -> Manifest:
     """Clear the fields whose last bits depend on the CPU's `exp`, `log` and vectorized sums."""
     heads = {task: replace(head, metrics={}, parent_validation=None) for task, head in manifest.heads.items()}
-    return replace(manifest, heads=heads, learning_state=LearningState())
+    return replace(manifest, heads=heads, learning_state={})

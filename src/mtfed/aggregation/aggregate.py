@@ -4,29 +4,26 @@ The step, the model and the optimizer state use only `+ - * / sqrt`, exactly or 
 are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
-from mtfed.learning.affinity import update_affinity
-from mtfed.learning.counts import compute_count_limits, limit_counts, list_subject_counts
-from mtfed.learning.evidence import update_cross_validation
-from mtfed.learning.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
-from mtfed.learning.optimizer import Transform, compute_encoder_step, create_optimizer
-from mtfed.learning.schedule import advance_cycle, list_outdated_tasks
-from mtfed.learning.shift import advance_validations
+from mtfed.codec import Model, apply_step, hash_model
+from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.learner import Learner, SealedRound, Step
+from mtfed.learning.lifecycle import DEFAULT_LEARNER
+from mtfed.learning.state import LearnerState, format_state
 from mtfed.learning.sums import RoundSums
-from mtfed.learning.upgrade import encode_measurement_step, is_measurement_round
-from mtfed.learning.weights import MAXIMUM_LABEL_COUNT, compute_site_weight, normalize_weights
+from mtfed.learning.weights import compute_site_weight, normalize_weights
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
-from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
@@ -61,7 +58,7 @@ def create_genesis_manifest(definition: Definition, *, settings: Settings, model
             task: HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
             for task, quorum in quorums.heads.items()
         },
-        learning_state=LearningState(),
+        learning_state=format_state(LearnerState()),
     )
 
 
@@ -77,7 +74,7 @@ def aggregate_round(
     answers: Sequence[Receipt] = (),
     read_payload: ReadPayload,
     early_sum: UpdateSum | None = None,
-    optimizer_factory: Callable[[RoundPlan], Sequence[Transform]] = create_optimizer,
+    learner: Learner = DEFAULT_LEARNER,
     thread_count: int = 1,
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
@@ -87,10 +84,56 @@ def aggregate_round(
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
-    layout, updates = definition.layout, _weigh_updates(plan, receipts)
-    task_sites = list_task_sites(plan, receipts)
-    update_sum = early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(layout, plan)
+    updates, task_sites = _weigh_updates(plan, receipts), list_task_sites(plan, receipts)
+    update_sum = (
+        early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(definition.layout, plan)
+    )
+    sums, release = _release_sums(update_sum, receipts, answers, read_payload)
+    if release.is_encoder_withheld:
+        updates = tuple(replace(update, weight=0.0) for update in updates)
+
+    # From here on, no site's values are read. The label counts are those that the plan has published.
+    sealed = SealedRound(
+        definition=definition,
+        plan=plan,
+        base=parent_manifest,
+        parent=parent,
+        optimizer_state=optimizer_state,
+        sums=sums,
+        task_sites=task_sites,
+        thread_count=thread_count,
+    )
+    step, state = learner.apply_sums(get_state(plan), sealed)
+    _check_stale_tasks(sealed, step, state)
+    model = apply_step(definition.layout, parent, step.data, thread_count=thread_count)
+    manifest = Manifest(
+        epoch=plan.epoch,
+        version=plan.base_version + 1,
+        round_number=plan.round_number,
+        parent_hash=parent_hash,
+        definition_hash=parent_manifest.definition_hash,
+        specification=parent_manifest.specification,
+        model_hash=parent_manifest.model_hash if model is parent else hash_model(model),
+        step_hash=hash_bytes(step.data),
+        optimizer_state_hash=None if step.optimizer_state is None else hash_bytes(step.optimizer_state),
+        is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,
+        settings=plan.settings,
+        encoder_quorum=plan.quorums.encoder,
+        updates=updates,
+        answers=tuple(answers) or UNSET,
+        heads={task: _create_head_record(sealed, release, step, task) for task in task_sites},
+        learning_state=_complete_state(sealed, release, state),
+    )
+    return Aggregate(manifest=manifest, step=step.data, model=model, optimizer_state=step.optimizer_state)
+
+
+def _release_sums(
+    update_sum: UpdateSum, receipts: Sequence[Receipt], answers: Sequence[Receipt], read_payload: ReadPayload
+) -> tuple[RoundSums, Release]:
+    """Return the sums of the tasks that have their quorum and their class minimum, without masks."""
+    plan = update_sum.plan
     update_sum.add_updates(receipts, read_payload)
+    task_sites = list_task_sites(plan, receipts)
     tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
     release = Release()
     if plan.masking is not None:
@@ -105,117 +148,60 @@ def aggregate_round(
         raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
     sums = update_sum.decode_sums(tasks, release.mask_sums, is_encoder_withheld=release.is_encoder_withheld)
-    if release.is_encoder_withheld:
-        updates = tuple(replace(update, weight=0.0) for update in updates)
+    return sums, release
 
-    # From here on, no site's values are read. The label counts are those that the plan has published.
-    counts = {task: list_subject_counts(plan, task, task_sites[task]) for task in sums.tasks}
-    summed_counts = {task: float(terms["subject_count"]) for task, terms in sums.tasks.items() if plan.code}
-    count_limits = compute_count_limits(plan, task_sites, summed_counts)
-    member_counts = {
-        task: limit_counts(list_subject_counts(plan, task, plan.members), count_limits.get(task, {}))
-        for task in counts
-    }
-    confirmed_counts = _confirm_subject_counts(plan, parent_manifest, sums)
-    step_fractions = {
-        task: _compute_step_fraction(plan, task, counts[task], confirmed_counts.get(task, 0))
-        for task in counts
-    }
-    step, state, fresh_heads = UNCHANGED_STEP, None, {}
-    if plan.code is not None:
-        fresh_heads = update_heads(layout, plan, parent, sums.tasks, step_fractions)
-    if is_measurement_round(plan, parent, fresh_heads):
-        step = encode_measurement_step(layout, parent, fresh_heads)
-    elif plan.code is not None:
-        encoder_step, state = compute_encoder_step(
-            optimizer_factory(plan),
-            layout=layout,
-            subspace=plan.code.subspace,
-            parent=parent.encoder,
-            sums=sums,
-            optimizer_state=optimizer_state,
-            thread_count=thread_count,
-        )
-        step = encode_step(
-            layout,
-            subspace=plan.code.subspace,
-            coefficients=encoder_step.delta,
-            parent_factors=encoder_step.parent_factors,
-            heads={task: head.head for task, head in fresh_heads.items()},
-            training_heads={task: head.training_head for task, head in fresh_heads.items()},
-            sign_seed=derive_sign_seed(definition.seed, plan.round_number, "downlink"),
-            bits=plan.downlink_bits,
-            thread_count=thread_count,
-        )
-    model = apply_step(layout, parent, step, thread_count=thread_count)
 
-    changed_versions = _list_changed_versions(parent_manifest, parent)
-    head_records, validations = {}, advance_validations(plan, sums.tasks, task_sites, member_counts)
-    outdated_tasks = list_outdated_tasks(plan, parent_manifest)
-    for task, site_ids in task_sites.items():
-        record = HeadRecord(
-            quorum=plan.quorums.heads[task],
-            is_stale=task not in sums.tasks or task in outdated_tasks,
-            is_outdated=task in outdated_tasks or UNSET,
-            changed_version=changed_versions.get(task, 0),
+def _check_stale_tasks(sealed: SealedRound, step: Step, state: LearnerState) -> None:
+    """P4: whatever the learner, a task without a sum keeps its head and its state."""
+    planned = get_state(sealed.plan)
+    for task in {*planned.tasks, *state.tasks, *step.changed_heads}.difference(sealed.sums.tasks):
+        is_kept = task not in step.changed_heads and state.get_record(task) == planned.get_record(task)
+        assert is_kept, f"round {sealed.plan.round_number} has changed task {task} below its quorum"
+
+
+def _create_head_record(sealed: SealedRound, release: Release, step: Step, task: str) -> HeadRecord:
+    plan, site_ids, has_sum = sealed.plan, sealed.task_sites[task], task in sealed.sums.tasks
+    record = HeadRecord(
+        quorum=plan.quorums.heads[task],
+        is_stale=not has_sum or task in step.outdated_tasks,
+        is_outdated=task in step.outdated_tasks or UNSET,
+        changed_version=_get_changed_version(sealed, task),
+    )
+    if record.is_stale:
+        was_below_minimum = task in sealed.base.heads and sealed.base.heads[task].is_below_minimum
+        return replace(
+            record,
+            withheld_sites=tuple(site_ids),
+            is_below_minimum=task in release.tasks_below_minimum
+            or (was_below_minimum and not has_sum)
+            or UNSET,
         )
-        if record.is_stale:
-            was_below_minimum = task in parent_manifest.heads and parent_manifest.heads[task].is_below_minimum
-            head_records[task] = replace(
-                record,
-                withheld_sites=tuple(site_ids),
-                is_below_minimum=task in release.tasks_below_minimum
-                or (was_below_minimum and task not in sums.tasks)
-                or UNSET,
-            )
-            continue
-        validation = validations[task].summary if task in validations else None
-        record = replace(record, site_weights=normalize_weights(counts[task]), parent_validation=validation)
-        head_records[task] = (
-            replace(
-                record, changed_version=plan.base_version + 1, lending_tasks=fresh_heads[task].lending_tasks
-            )
-            if task in fresh_heads
-            else replace(record, is_converged=True)
-        )
-    learning_state = replace(
-        _advance_training_state(definition, plan, sums, fresh_heads, step_fractions),
-        cycle=advance_cycle(
-            plan,
-            validations,
-            task_sites,
-            member_counts,
-            step_fractions,
-            is_encoder_withheld=_is_encoder_untrained(plan, sums),
-        ),
-        confirmed_counts=confirmed_counts,
-        count_limits=count_limits or UNSET,
-        class_margins=UNSET
-        if release.robust_tasks is UNSET
-        else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},
+    record = replace(
+        record,
+        site_weights=normalize_weights(list_subject_counts(plan, task, site_ids)),
+        parent_validation=step.validations.get(task),
+    )
+    if task in step.changed_heads:
+        return replace(record, changed_version=plan.base_version + 1, lending_tasks=step.changed_heads[task])
+    return replace(record, is_converged=get_directive(plan).cycle.has_ended or UNSET)
+
+
+def _complete_state(sealed: SealedRound, release: Release, state: LearnerState) -> dict[str, Any]:
+    """Return the `Manifest.learning_state`, with the fields for the next plan's masks and ranges."""
+    plan, robust_tasks = sealed.plan, release.robust_tasks
+    state = replace(
+        state,
+        expected_rms=sealed.sums.expected_rms or state.expected_rms,
+        class_margins={}
+        if robust_tasks is UNSET
+        else {task: task in robust_tasks for task, sites in sealed.task_sites.items() if sites},
         removed_heads={
-            task: version for task, version in changed_versions.items() if task not in plan.settings.tasks
+            task: _get_changed_version(sealed, task)
+            for task in sealed.parent.heads
+            if task not in plan.settings.tasks
         },
     )
-    manifest = Manifest(
-        epoch=plan.epoch,
-        version=plan.base_version + 1,
-        round_number=plan.round_number,
-        parent_hash=parent_hash,
-        definition_hash=parent_manifest.definition_hash,
-        specification=parent_manifest.specification,
-        model_hash=parent_manifest.model_hash if model is parent else hash_model(model),
-        step_hash=hash_bytes(step),
-        optimizer_state_hash=None if state is None else hash_bytes(state),
-        is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,
-        settings=plan.settings,
-        encoder_quorum=plan.quorums.encoder,
-        updates=updates,
-        answers=tuple(answers) or UNSET,
-        heads=head_records,
-        learning_state=learning_state,
-    )
-    return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=state)
+    return format_state(state)
 
 
 def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[IncludedUpdate, ...]:
@@ -235,78 +221,12 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
     )
 
 
-def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
-    """Return whether a masked round had local steps, but its sum was withheld or no site could add to it."""
-    return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
-
-
-def _confirm_subject_counts(plan: RoundPlan, parent: Manifest, sums: RoundSums) -> dict[str, int]:
-    """Return the next `confirmed_counts`. Release 0.4.0 trained its heads for the registered counts."""
-    confirmed = dict(plan.learning_state.confirmed_counts or {})
-    for task, terms in sums.tasks.items() if plan.code else ():
-        if task not in confirmed and task in parent.heads and parent.heads[task].changed_version:
-            confirmed[task] = sum(list_subject_counts(plan, task, plan.members).values())
-        count = min(round(float(terms["subject_count"])), MAXIMUM_LABEL_COUNT * len(plan.members))
-        confirmed[task] = max(confirmed.get(task, 0), count)
-    return confirmed
-
-
-def _compute_step_fraction(
-    plan: RoundPlan, task: str, delivered_counts: Mapping[str, int], confirmed_count: int
-) -> float:
-    """Return the delivered fraction of the task's subjects, which scales its head's step.
-
-    Absent sites count beyond the cap only up to `confirmed_count`, so no overstated count stops a head.
-    """
-    delivered_count = sum(delivered_counts.values())
-    capped_count = delivered_count + sum(
-        member.label_counts.get(task, 0)
-        for site_id, member in plan.members.items()
-        if site_id not in delivered_counts
-    )
-    registered_count = sum(list_subject_counts(plan, task, plan.members).values())
-    return delivered_count / max(capped_count, min(registered_count, confirmed_count))
-
-
-def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:
-    """Return the version at which each head of `model` last changed, also if its task is removed.
+def _get_changed_version(sealed: SealedRound, task: str) -> int:
+    """Return the version at which the parent's head last changed, also if its task was removed, or 0.
 
     Release 0.1.0 did not record that for a removed task. Such a head gets version 1, a lower bound.
     """
-    recorded = manifest.learning_state.removed_heads | {
-        task: head.changed_version for task, head in manifest.heads.items()
-    }
-    return {task: recorded.get(task) or 1 for task in model.heads}
-
-
-def _advance_training_state(
-    definition: Definition,
-    plan: RoundPlan,
-    sums: RoundSums,
-    fresh_heads: Mapping[str, FreshHead],
-    delivered_fractions: Mapping[str, float],
-) -> LearningState:
-    """Return what the next training round needs. The entries of a stale head stay as they are."""
-    state = replace(plan.learning_state, loss_scales=UNSET)
-    if plan.code is None:
-        return state
-    tasks = dict(state.tasks or {})
-    for task, head in fresh_heads.items():
-        cross_validation = update_cross_validation(
-            plan,
-            task,
-            head.state,
-            add_surplus_noise(plan, task, sums.tasks[task], delivered_fractions[task]),
-            delivered_fraction=delivered_fractions[task],
-            code_count=len(definition.features),
-        )
-        tasks[task] = replace(head.state, cross_validation=cross_validation)
-    return replace(
-        state,
-        squared_errors=state.squared_errors
-        | {task: head.squared_error for task, head in fresh_heads.items()},
-        affinity=update_affinity(plan, {task: head.head for task, head in fresh_heads.items()}),
-        tasks=tasks,
-        embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
-        expected_rms=sums.expected_rms,
-    )
+    if task not in sealed.parent.heads:
+        return 0
+    head = sealed.base.heads.get(task)
+    return (head.changed_version if head else get_state(sealed.plan).removed_heads.get(task)) or 1

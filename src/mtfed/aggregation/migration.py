@@ -7,10 +7,11 @@ from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
 from mtfed.learning.divergence import is_restart_pending
 from mtfed.learning.schedule import compute_migration_rate
+from mtfed.learning.state import Cycle, format_state, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import Cycle, CycleReason
+from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
 from mtfed.protocol.validation import ValidationSummary
 
@@ -39,16 +40,16 @@ def migrate_version(
     cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
     # A kept head has the same outputs, so its state stays valid. Without cross-validation, only a fresh
     # start finds the signal of new features.
+    state = read_state(parent_manifest)
     tasks = {
-        task: state if state.cross_validation else replace(state, signal=UNSET)
-        for task, state in (parent_manifest.learning_state.tasks or {}).items()
+        task: (record.head if record.head.cross_validation else replace(record.head, signal=UNSET))
         if task in model.heads
+        else TaskState()
+        for task, record in state.tasks.items()
     }
-    learning_state = replace(
-        parent_manifest.learning_state, cycle=cycle, tasks=tasks or UNSET, expected_rms=UNSET
-    )
+    state = replace(state.replace_task_fields("head", tasks), cycle=cycle, expected_rms=UNSET)
     if not migration.head_runs:
-        learning_state = replace(learning_state, squared_errors={}, removed_heads={}, embedding_norm=UNSET)
+        state = replace(state, tasks={}, removed_heads={}, embedding_norm=UNSET)
     manifest = replace(
         parent_manifest,
         epoch=epoch,
@@ -71,7 +72,7 @@ def migrate_version(
             )
             for task, head in parent_manifest.heads.items()
         },
-        learning_state=learning_state,
+        learning_state=format_state(state),
     )
     return manifest, model
 
@@ -80,7 +81,7 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
     """Return a restart of the learning rate or, for a model without heads, a first cycle."""
     if specification.is_pretrained and not has_heads:
         return None  # The next plan starts a fine-tuning cycle.
-    previous = parent.learning_state.cycle
+    previous = read_state(parent).cycle
     is_diverged = has_heads and is_restart_pending(specification, parent)
     return Cycle(
         base_version=parent.version + 1,
@@ -94,7 +95,7 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
 
 def _find_final_summary(manifest: Manifest, task: str) -> ValidationSummary | None:
     """Return the metrics of the version's own model, which exist only after the end of its cycle."""
-    cycle = manifest.learning_state.cycle
+    cycle = read_state(manifest).cycle
     state = ((cycle and cycle.validations) or {}).get(task)
     return state.summary if state else None
 

@@ -16,37 +16,20 @@ from mtfed.aggregation.protection import (
     scale_noise_variances,
     select_encoder_counts,
 )
-from mtfed.learning.affinity import plan_affinity
-from mtfed.learning.divergence import list_diverged_tasks, select_learning_state
-from mtfed.learning.heads import WARMUP_ROUND_COUNT
-from mtfed.learning.schedule import (
-    RESTART_PEAK_RATE,
-    compute_hashed_gain,
-    compute_input_decay,
-    compute_noise_factor,
-    compute_rate,
-    compute_weight_decay,
-    compute_whitening_damping,
-    plan_cycle,
-)
+from mtfed.learning.directive import Directive
+from mtfed.learning.learner import LabelCounts, Learner, PlanningContext, list_idle_tasks
+from mtfed.learning.lifecycle import DEFAULT_LEARNER
+from mtfed.learning.state import LearnerState, read_state
 from mtfed.learning.weights import (
-    MAXIMUM_LABEL_COUNT,
     cap_label_counts,
     cap_site_weights,
-    compute_noise_variances,
-    compute_row_gain,
     compute_task_shares,
-    compute_task_weights,
     compute_weight_factors,
-    estimate_distinct_event_count,
-    estimate_event_counts,
-    estimate_noise_fraction,
-    limit_task_weights,
     sum_training_shares,
 )
+from mtfed.protocol.base import encode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
@@ -61,8 +44,6 @@ from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import plan_code, select_downlink_bits
 from mtfed.updates.segments import UpdateCodec
 
-_INPUT_DECAY_DELAY_ROUND_COUNT = 6
-"""A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
 _UNANSWERED_REASONS = (
@@ -155,6 +136,7 @@ def plan_round(
     key_holders: KeyHolders | None = None,
     site_policies: Mapping[str, SitePolicy] = {},
     offline_sites: Collection[str] = (),
+    learner: Learner = DEFAULT_LEARNER,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
@@ -162,143 +144,37 @@ def plan_round(
     of every `ClassMinimumError`.
     """
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
-    totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
-    event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
-    effective_counts = {
-        task: total * compute_row_gain(base.learning_state.get_task(task).row_ratio)
-        for task, total in totals.items()
-    }
-    task_weights = compute_task_weights(
-        effective_counts,
-        event_counts,
-        settings.aggregation.task_weight_exponent,
-        code_count=len(definition.features),
-    )
-    untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
-    event_count = math.fsum(event_counts.values())
-    uncapped_totals: Counter[str] = Counter()
-    for site_id, counts in capped_counts.items():
-        uncapped_totals.update(
-            {task: min(label_counts[site_id][task], MAXIMUM_LABEL_COUNT) for task in counts}
-        )
-    site_counts = Counter(task for counts in capped_counts.values() for task in counts)
-    # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
-    margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
-    margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
-    robust_tasks = tuple(task for task in sorted(site_counts) if margins[task])
     policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
+    base_state = read_state(base)
+    robust_tasks = _list_robust_tasks(capped_counts, base_state, tasks_below_minimum)
     possible_trainers = select_encoder_counts(
-        capped_counts,
-        policies,
-        pooled_tasks=robust_tasks,
-        untrained_tasks=_list_idle_tasks(base, base.learning_state),
+        capped_counts, policies, pooled_tasks=robust_tasks, untrained_tasks=list_idle_tasks(base, base_state)
     )
-    cycle = plan_cycle(
-        definition,
-        base,
-        {task: total for task, total in uncapped_totals.items() if task not in untrained_tasks},
-        event_count=event_count,
+    context = PlanningContext(
+        definition=definition,
+        settings=settings,
+        base=base,
+        label_counts=label_counts,
+        capped_counts=capped_counts,
         retraining_count=retraining_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
-        site_counts=label_counts,
-        capped_site_counts=capped_counts,
     )
-    has_low_peak = cycle.peak_rate <= RESTART_PEAK_RATE
-    state = select_learning_state(
-        base, cycle, warmup_round_count=WARMUP_ROUND_COUNT, has_rate_warmup=has_low_peak
-    )
-    rate, code = compute_rate(cycle, base.version, event_count), None
-    if not cycle.has_ended:
+    directive, code = learner.plan_training(base_state, context), None
+    if directive.trains_encoder:
         code = plan_code(
-            definition,
-            settings,
-            state,
-            round_number=round_number,
-            retry_rms=retry_rms,
+            definition, settings, directive.state, round_number=round_number, retry_rms=retry_rms
         )
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
-    pooled_tasks, idle_tasks = robust_tasks if code else (), _list_idle_tasks(base, state)
-    uncapped_event_counts = estimate_event_counts(settings.tasks, uncapped_totals, state.squared_errors)
-    task_weights, step_factor = limit_task_weights(
-        task_weights,
-        uncapped_event_counts,
-        state,
-        tasks=settings.tasks,
-        idle_tasks=idle_tasks,
-        code_count=len(definition.features),
-    )
-    noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
-    noise_strength *= compute_noise_factor(cycle, base.version, event_count, step_factor)
-    encoder_counts = select_encoder_counts(
-        capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=idle_tasks
-    )
-    shares = {
-        site_id: compute_task_shares(counts, task_weights, totals)
-        for site_id, counts in capped_counts.items()
-    }
-    weights = uncapped_weights = {
-        site_id: sum_training_shares(shares[site_id], idle_tasks) for site_id in shares
-    }
-    if key_holders is not None and quorums.encoder > 1:
-        weights = cap_site_weights(weights, list_trainer_groups(encoder_counts, policies, base))
-    weight_factors = compute_weight_factors(shares, weights)
-    noise_factors = {
-        site_id: policies[site_id].compute_noise_factor(settings.training)
-        * (weights[site_id] / uncapped_weights[site_id]) ** 2
-        for site_id in encoder_counts
-    }
-    input_decay = 0.0
-    if definition.encoder in BUILTIN_ENCODERS and not definition.is_pretrained:
-        input_decay = step_factor * compute_input_decay(
-            settings.aggregation,
-            rate,
-            estimate_distinct_event_count(task_weights, uncapped_totals, uncapped_event_counts),
-            code_count=len(definition.features),
-            has_stale_head=_has_stale_head(base),
-        )
-        if has_low_peak:
-            # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
-            noise_fraction = estimate_noise_fraction(settings.tasks, task_weights, state)
-            input_decay *= step_factor * math.sqrt(noise_fraction)
-        elif base.version - cycle.base_version < _INPUT_DECAY_DELAY_ROUND_COUNT:
-            input_decay = 0.0
-    masking = None
-    if key_holders is not None:
-        masking = MaskingTerms(
-            round_number=round_number,
-            base_model_hash=base.model_hash,
-            key_holders=key_holders,
-            pooled_tasks=pooled_tasks,
-            segments={
-                segment.name: SegmentTerms(
-                    bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
-                    length=segment.length,
-                    quorum=quorums.encoder
-                    if segment.name == ENCODER_SEGMENT
-                    else quorums.heads[segment.name],
-                )
-                for segment in UpdateCodec(definition.layout, code).list_segments(settings.tasks)
-            },
-        )
-    return RoundPlan(
+    pooled_tasks = robust_tasks if code else ()
+    plan = RoundPlan(
         epoch=epoch,
         round_number=round_number,
         base_version=base.version,
         base_model_hash=base.model_hash,
         settings=settings,
-        members={
-            site_id: Member(
-                label_counts=counts,
-                noise_scope=policies[site_id].noise_scope,
-                allows_reduced_encoder_noise=policies[site_id].allows_reduced_encoder_noise,
-                weight_factor=weight_factors[site_id],
-                uncapped_counts={
-                    task: count for task in counts if (count := label_counts[site_id][task]) > counts[task]
-                },
-            )
-            for site_id, counts in capped_counts.items()
-        },
+        members={},
         offline_sites=tuple(sorted(offline_sites)),
+        directive=encode(directive),
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
         noise_site_counts=count_noise_sites(
@@ -306,52 +182,101 @@ def plan_round(
         ),
         budget_only_tasks=list_budget_only_tasks(capped_counts, label_counts, policies),
         reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
-        trains_only_inputs=masking is not None
-        and definition.encoder in BUILTIN_ENCODERS
-        and has_lone_site({site_id: weights[site_id] for site_id in encoder_counts}, policies, base),
         quorums=quorums,
-        task_weights=task_weights,
-        total_label_counts=totals,
+        task_weights=directive.task_weights,
+        total_label_counts=context.capped_totals,
         noisy_counts=select_label_counts(
             settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
         ),
-        event_counts=event_counts,
-        encoder_noise_variances=scale_noise_variances(
-            compute_noise_variances(totals, event_counts, base.learning_state, noise_strength),
-            totals,
-            encoder_counts,
-            noise_factors,
-        ),
-        learning_state=replace(state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)),
-        rate=rate,
-        step_factor=step_factor,
-        weight_decay=compute_weight_decay(
-            settings.aggregation,
-            rate,
-            event_count,
-            peak_rate=cycle.peak_rate if _can_relearn_features(definition, base) else 1,
-        ),
-        input_decay=input_decay,
-        hashed_gain=compute_hashed_gain(event_count),
-        whitening_damping=compute_whitening_damping(event_count),
-        untrained_tasks=idle_tasks,
-        masking=masking,
+        untrained_tasks=list_idle_tasks(base, directive.state),
         is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
         is_last_round_unread=previous_refusal in _UNANSWERED_REASONS
-        or (previous_refusal is not None and masking is None),
+        or (previous_refusal is not None and key_holders is None),
+    )
+    if key_holders is not None:
+        plan = replace(plan, masking=_plan_masking(definition, plan, key_holders, pooled_tasks))
+    return _add_members(plan, context, directive, policies, pooled_tasks)
+
+
+def _list_robust_tasks(
+    label_counts: LabelCounts, state: LearnerState, tasks_below_minimum: Collection[str]
+) -> tuple[str, ...]:
+    """Return the tasks that are expected to be in `Answer.robust_tasks`."""
+    site_counts = Counter(task for counts in label_counts.values() for task in counts)
+    # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
+    margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
+    margins |= state.class_margins | dict.fromkeys(tasks_below_minimum, False)
+    return tuple(task for task in sorted(site_counts) if margins[task])
+
+
+def _plan_masking(
+    definition: Definition, plan: RoundPlan, key_holders: KeyHolders, pooled_tasks: tuple[str, ...]
+) -> MaskingTerms:
+    quorums = plan.quorums
+    return MaskingTerms(
+        round_number=plan.round_number,
+        base_model_hash=plan.base_model_hash,
+        key_holders=key_holders,
+        pooled_tasks=pooled_tasks,
+        segments={
+            segment.name: SegmentTerms(
+                bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
+                length=segment.length,
+                quorum=quorums.encoder if segment.name == ENCODER_SEGMENT else quorums.heads[segment.name],
+            )
+            for segment in UpdateCodec(definition.layout, plan.code).list_segments(plan.settings.tasks)
+        },
     )
 
 
-def _can_relearn_features(definition: Definition, base: Manifest) -> bool:
-    """Return whether training restores all that a weight decay removes from the encoder."""
-    return not (definition.is_pretrained or _has_stale_head(base))
-
-
-def _has_stale_head(base: Manifest) -> bool:
-    return any(head.is_stale and not head.is_untrained for head in base.heads.values())
-
-
-def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:
-    """Return `RoundPlan.untrained_tasks` for a round on `base` that has the learning state `state`."""
-    tasks = [task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum]
-    return tuple(dict.fromkeys([*tasks, *list_diverged_tasks(state)]))
+def _add_members(
+    plan: RoundPlan,
+    context: PlanningContext,
+    directive: Directive,
+    policies: Mapping[str, SitePolicy],
+    pooled_tasks: Collection[str],
+) -> RoundPlan:
+    """Return `plan` with its members, and with their weights and their noise in the encoder's sum."""
+    capped_counts, totals, base = context.capped_counts, plan.total_label_counts, context.base
+    encoder_counts = select_encoder_counts(
+        capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=plan.untrained_tasks
+    )
+    shares = {
+        site_id: compute_task_shares(counts, plan.task_weights, totals)
+        for site_id, counts in capped_counts.items()
+    }
+    weights = uncapped_weights = {
+        site_id: sum_training_shares(shares[site_id], plan.untrained_tasks) for site_id in shares
+    }
+    if plan.masking is not None and plan.quorums.encoder > 1:
+        weights = cap_site_weights(weights, list_trainer_groups(encoder_counts, policies, base))
+    weight_factors = compute_weight_factors(shares, weights)
+    noise_factors = {
+        site_id: policies[site_id].compute_noise_factor(plan.settings.training)
+        * (weights[site_id] / uncapped_weights[site_id]) ** 2
+        for site_id in encoder_counts
+    }
+    members = {
+        site_id: Member(
+            label_counts=dict(counts),
+            noise_scope=policies[site_id].noise_scope,
+            allows_reduced_encoder_noise=policies[site_id].allows_reduced_encoder_noise,
+            weight_factor=weight_factors[site_id],
+            uncapped_counts={
+                task: count
+                for task in counts
+                if (count := context.label_counts[site_id][task]) > counts[task]
+            },
+        )
+        for site_id, counts in capped_counts.items()
+    }
+    return replace(
+        plan,
+        members=members,
+        encoder_noise_variances=scale_noise_variances(
+            directive.encoder_noise_variances, totals, encoder_counts, noise_factors
+        ),
+        trains_only_inputs=plan.masking is not None
+        and context.definition.encoder in BUILTIN_ENCODERS
+        and has_lone_site({site_id: weights[site_id] for site_id in encoder_counts}, policies, base),
+    )

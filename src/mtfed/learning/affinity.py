@@ -7,7 +7,9 @@ from statistics import fmean
 import numpy as np
 
 from mtfed.codec import Vector
+from mtfed.learning.directive import get_state
 from mtfed.learning.linear_algebra import compute_dot, normalize_vector
+from mtfed.learning.state import read_state
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
@@ -28,7 +30,7 @@ def plan_affinity(base: Manifest, tasks: Mapping[str, TaskSettings]) -> dict[str
     """Return the symmetric matrix of `base` for `tasks`. A new or newly declared pair takes its prior."""
     affinity = {task: {task: 1.0} for task in tasks}
     for first, second in itertools.combinations(tasks, 2):
-        value = base.learning_state.affinity.get(first, {}).get(second)
+        value = read_state(base).affinity.get(first, {}).get(second)
         declared = get_declared_affinity(tasks, first, second)
         if value is None or declared != get_declared_affinity(base.settings.tasks, first, second):
             value = declared or 0.0
@@ -41,7 +43,7 @@ def update_affinity(plan: RoundPlan, fresh_heads: Mapping[str, Vector]) -> dict[
 
     A pair stays near its prior while one of its tasks has few labels.
     """
-    affinity = {task: dict(row) for task, row in plan.learning_state.affinity.items()}
+    affinity = {task: dict(row) for task, row in get_state(plan).affinity.items()}
     directions = {task: normalize_vector(head[:-1].astype(np.float64)) for task, head in fresh_heads.items()}
     for first, second in itertools.combinations(directions, 2):
         cosine = compute_dot(directions[first], directions[second])

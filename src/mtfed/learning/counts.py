@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
+from mtfed.learning.directive import get_state
 from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
 from mtfed.protocol.rounds import RoundPlan
 
@@ -20,7 +21,7 @@ def list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> 
 
 
 def limit_counts(counts: Mapping[str, int], limits: Mapping[str, int]) -> dict[str, int]:
-    """Return the sites' registered `counts` of a task, under its `LearningState.count_limits`."""
+    """Return the sites' registered `counts` of a task, under its `LearnerState.count_limits`."""
     return {
         site_id: min(count, limits.get(site_id, MAXIMUM_LABEL_COUNT)) for site_id, count in counts.items()
     }
@@ -33,7 +34,7 @@ def compute_count_limits(
 
     A site with a privacy budget adds a weight to the sum instead of its count, so it gets no limit.
     """
-    limits = dict(plan.learning_state.count_limits or {})
+    limits = dict(get_state(plan).count_limits or {})
     for task, summed_count in summed_counts.items():
         counts = list_subject_counts(plan, task, task_sites[task])
         kept = {site_id: limit for site_id, limit in limits.get(task, {}).items() if site_id not in counts}

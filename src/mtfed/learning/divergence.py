@@ -9,8 +9,10 @@ import math
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.learning.directive import get_state
+from mtfed.learning.state import Cycle, LearnerState, read_state
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, ModelSpecification
-from mtfed.protocol.learning import Cycle, CycleReason, LearningState, TaskState
+from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import ValidationSummary
@@ -41,7 +43,7 @@ def has_diverged(
     """
     if reason not in (CycleReason.START, CycleReason.REQUEST) or definition.is_pretrained:
         return False
-    norm, (smallest, largest) = manifest.learning_state.embedding_norm, _EMBEDDING_NORM_RANGE
+    norm, (smallest, largest) = read_state(manifest).embedding_norm, _EMBEDDING_NORM_RANGE
     has_wrong_scale = definition.encoder in BUILTIN_ENCODERS and bool(norm and not smallest < norm < largest)
     heads = [head for head in manifest.heads.values() if head.changed_version]
     has_failed = 3 * len(_list_failed_tasks(manifest, _DIVERGED_R2)) >= max(len(heads), 1)
@@ -52,7 +54,7 @@ def has_diverged(
 
 def is_restart_pending(definition: Definition | ModelSpecification, manifest: Manifest) -> bool:
     """Return whether the round on `manifest` would start or continue the reset of a diverged model."""
-    cycle = manifest.learning_state.cycle
+    cycle = read_state(manifest).cycle
     if cycle is None or cycle.head_lags is UNSET:
         return has_diverged(definition, manifest, CycleReason.START)
     if has_upgrade_found_divergence(definition, manifest):
@@ -62,7 +64,7 @@ def is_restart_pending(definition: Definition | ModelSpecification, manifest: Ma
 
 def has_upgrade_found_divergence(definition: Definition | ModelSpecification, manifest: Manifest) -> bool:
     """Return whether an upgrade's cycle has measured far too long embeddings. Release 0.2.0 had no norm."""
-    cycle, norm = manifest.learning_state.cycle, manifest.learning_state.embedding_norm or 0
+    cycle, norm = read_state(manifest).cycle, read_state(manifest).embedding_norm or 0
     if cycle is None or definition.is_pretrained or definition.encoder not in BUILTIN_ENCODERS:
         return False
     is_upgrading = cycle.reason is CycleReason.START and cycle.base_version > 0 and not cycle.has_ended
@@ -101,31 +103,33 @@ def _is_worse_than_constant(summary: ValidationSummary | None, r2_limit: float) 
     return summary.score + _STANDARD_ERROR_COUNT * summary.score_standard_error < r2_limit
 
 
-def list_diverged_tasks(state: LearningState) -> tuple[str, ...]:
+def list_diverged_tasks(state: LearnerState) -> tuple[str, ...]:
     """Return the tasks whose diverged head must neither train the encoder nor anchor it."""
-    return tuple(task for task, task_state in (state.tasks or {}).items() if task_state.is_diverged)
+    return tuple(task for task, record in state.tasks.items() if record.head.is_diverged)
 
 
 def is_reset_round(plan: RoundPlan) -> bool:
-    return _get_restart_age(plan.learning_state.cycle, plan.base_version) == 0
+    return _get_restart_age(get_state(plan).cycle, plan.base_version) == 0
 
 
 def select_learning_state(
     base: Manifest, cycle: Cycle, *, warmup_round_count: int, has_rate_warmup: bool
-) -> LearningState:
+) -> LearnerState:
     """Return the state for the round on `base`, without what was measured on a diverged model.
 
     At the start of any other cycle, a head that is worse than a constant returns to its training head.
     """
-    state, new_task = base.learning_state, TaskState(warmup_round_count=warmup_round_count)
+    state, new_task = read_state(base), TaskState(warmup_round_count=warmup_round_count)
     if (age := _get_restart_age(cycle, base.version)) in (0, 1):
-        tasks = dict.fromkeys(state.tasks or (), new_task)
+        tasks = dict.fromkeys(state.tasks, new_task)
         changed_versions = {task: head.changed_version for task, head in base.heads.items()}
         for task, changed_version in (state.removed_heads | changed_versions).items():
             # A head changes only with its quorum, so one that has missed the reset round is cleared later.
             if age and 0 < changed_version <= cycle.base_version:
                 tasks[task] = TaskState(is_diverged=True)
-        return replace(state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET)
+        return replace(state, tasks={}, embedding_norm=UNSET, expected_rms=UNSET).replace_task_fields(
+            "head", tasks
+        )
     if cycle.base_version != base.version:
         return state
     has_ended = state.cycle is not None and state.cycle.has_ended  # Else the rate can still be high.
@@ -133,10 +137,11 @@ def select_learning_state(
     is_migrated = cycle.reason is CycleReason.MIGRATION and has_rate_warmup
     tasks = {
         task: replace(task_state, signal=max(task_state.signal, _RESTART_SIGNAL))
-        for task, task_state in (state.tasks or {}).items()
-        if task_state.signal is not UNSET and (is_migrated or (has_ended and task not in base.stale_tasks))
+        for task in state.tasks
+        if (task_state := state.get_task(task)).signal is not UNSET
+        and (is_migrated or (has_ended and task not in base.stale_tasks))
     } | dict.fromkeys(_list_failed_tasks(base, 0.0), new_task)
-    return replace(state, tasks=(state.tasks or {}) | tasks) if tasks else state
+    return state.replace_task_fields("head", tasks)
 
 
 def _get_restart_age(cycle: Cycle | None, base_version: int) -> int | None:

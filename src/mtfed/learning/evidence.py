@@ -9,6 +9,7 @@ import math
 from msgspec import UNSET, UnsetType
 
 from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.protocol.learning import CrossValidation, TaskState
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks.statistics import TaskStatistics, compute_noise_scale, flatten_statistics
@@ -54,7 +55,7 @@ def update_cross_validation(
     covariance, variance, changes = (
         flatten_statistics(terms["cross_validation"]) / delivered_fraction
     ).tolist()
-    noise_scale, cycle = compute_noise_scale(terms) / delivered_fraction, plan.learning_state.cycle
+    noise_scale, cycle = compute_noise_scale(terms) / delivered_fraction, get_state(plan).cycle
     covariance_offset, _, change_offset = (factor * noise_scale for factor in OFFSET_FACTORS)
     change_error = math.sqrt(noise_scale * noise_scale + change_offset * change_offset)
     change_count = MAXIMUM_CHANGE_COUNT * min((changes - change_error) / sum(validating_counts), 1)
@@ -83,7 +84,9 @@ def update_cross_validation(
     )
     training_evidence = _measure_training_evidence(plan, task, state)
     # The features that other tasks train hold none of this task's labels. Limited tasks train few features.
-    other_weight = min(plan.step_factor / _FULL_STEP_FACTOR, 1) ** 2 * (1 - plan.task_weights[task])
+    other_weight = min(get_directive(plan).step_factor / _FULL_STEP_FACTOR, 1) ** 2 * (
+        1 - plan.task_weights[task]
+    )
     surplus = training_evidence - (1 - other_weight) * (_MEMORIZED_EVIDENCE + code_count / 2)
     maximum = max(maximum, _NONLINEAR_EVIDENCE_GAIN * surplus)
     return CrossValidation(
@@ -110,5 +113,5 @@ def _extrapolate_evidence(
 def _measure_training_evidence(plan: RoundPlan, task: str, state: TaskState) -> float:
     signal = state.signal or 0.0
     if plan.settings.tasks[task].type == "binary":
-        return plan.event_counts[task] * signal
+        return get_directive(plan).event_counts[task] * signal
     return plan.total_label_counts[task] * signal / (1 + signal)

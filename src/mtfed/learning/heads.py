@@ -16,6 +16,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import Model, Vector, get_head, get_training_head
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.divergence import is_reset_round
 from mtfed.learning.lending import Prior, create_prior
 from mtfed.learning.linear_algebra import (
@@ -145,7 +146,7 @@ def update_heads(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
-    assumed_norm = plan.learning_state.embedding_norm or 0
+    assumed_norm = get_state(plan).embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
     return {
         task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
@@ -173,7 +174,7 @@ def _create_cleared_head(layout: Layout) -> FreshHead:
 
 def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, TaskStatistics]) -> float | None:
     """Return the posterior mean norm of the embeddings. With 100 subjects, its noise is half of it."""
-    previous = plan.learning_state.embedding_norm or None
+    previous = get_state(plan).embedding_norm or None
     if not sums:
         return previous
     norm_sum = math.fsum(float(terms["head"]["norm_sum"]) for terms in sums.values()) / NORM_FACTOR
@@ -217,13 +218,15 @@ def _update_head(
     *,
     has_norm: bool,
 ) -> FreshHead:
-    if plan.learning_state.get_task(task).is_diverged:
+    if get_state(plan).get_task(task).is_diverged:
         return _create_cleared_head(layout)
     settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
     training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
-    training_head[:-1] *= 1 - plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
-    state = plan.learning_state.get_task(task)
+    training_head[:-1] *= (
+        1 - plan.settings.aggregation.unquantized_decay_ratio * get_directive(plan).weight_decay
+    )
+    state = get_state(plan).get_task(task)
     if task not in parent.heads:
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     head: Vector | Doubles = get_head(layout, parent, task)
@@ -232,7 +235,7 @@ def _update_head(
     if state.warmup_round_count:
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
         kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
-        mean_output = (plan.learning_state.embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
+        mean_output = (get_state(plan).embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
         head = np.append(
             kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
         )
@@ -245,15 +248,15 @@ def _update_head(
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         if settings.type == "regression":
-            signal /= plan.learning_state.squared_errors.get(task, 1)
+            signal /= get_state(plan).squared_errors.get(task, 1)
         signal = signal if state.signal is UNSET else (state.signal + signal) / 2
         state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
-    elif not state.steps and (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
+    elif not state.steps and (cycle := get_state(plan).cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if training_head[:-1].any() else head
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
-    mean_embedding = (plan.learning_state.embedding_norm or 1) * pooled_mean
+    mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
     training_head[-1] -= compute_excess_drift(training_head, head.astype(np.float64), mean_embedding)
     return FreshHead(
         head=head.astype(np.float32),
@@ -268,14 +271,14 @@ def _move_head(
     plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: TaskStatistics, delivered_fraction: float
 ) -> Doubles:
     """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
-    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
-    change = compute_head_rate(settings, plan.rate) * delivered_fraction * step
+    settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
+    change = compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
     change[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
     if settings.type == "binary":
         shrinkage = delivered_fraction * compute_excess_scale(
             head,
             terms,
-            embedding_norm=plan.learning_state.embedding_norm or 1,
+            embedding_norm=get_state(plan).embedding_norm or 1,
             gain=math.sqrt(state.row_ratio) / (state.unit_factor or 1),  # A cube root is not bit-exact.
         )
         if shrinkage > _measure_shrinkage(change[:-1], head[:-1]):
@@ -293,7 +296,7 @@ def _compute_step(
     pooled_mean: Doubles,
 ) -> tuple[Doubles, float, float]:
     """Return a step that keeps the mean output, the outputs' variance, and their covariance with labels."""
-    state, size = plan.learning_state, len(head) - 1
+    state, size = get_state(plan), len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
     error_unit, curvature_unit = get_units(
         plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task)
@@ -349,7 +352,7 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     error, noise_variance = _estimate_bias_error(plan, task, terms)
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
     drift_variance = _BIAS_DRIFT_VARIANCES[settings.type] + max(error * error - 16 * noise_variance, 0)
-    rate = compute_head_rate(settings, plan.rate)
+    rate = compute_head_rate(settings, get_directive(plan).rate)
     gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
     # An absent site can have most of the positives, so the error may be that of the absence.
     absence = (1 - delivered_fraction) / _HALF_GAIN_ABSENT_FRACTION
@@ -359,8 +362,8 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
 
 def _estimate_bias_error(plan: RoundPlan, task: str, terms: TaskStatistics) -> tuple[float, float]:
     """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
-    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
-    squared_error, noise_scale = plan.learning_state.squared_errors.get(task), compute_noise_scale(terms)
+    settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
+    squared_error, noise_scale = get_state(plan).squared_errors.get(task), compute_noise_scale(terms)
     error_unit, curvature_unit = get_units(settings, squared_error, state)
     curvature = curvature_unit * _get_bias_curvature(terms)
     row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.

@@ -14,6 +14,7 @@ from msgspec import UNSET
 
 from mtfed.codec import Model, get_head, get_training_head
 from mtfed.learning.affinity import get_declared_affinity, select_lending_tasks
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.linear_algebra import compute_dot, invert_matrix, multiply_arrays
 from mtfed.learning.weights import estimate_signal, normalize_weights
 from mtfed.protocol.definition import Layout
@@ -66,15 +67,17 @@ class Prior:
 
 def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Prior:
     """Return the prior of the weights of `task`, for embeddings that are scaled to a mean norm of 1."""
-    state, tasks, strength = plan.learning_state, plan.settings.tasks, plan.settings.training.lending_strength
+    state, tasks, strength = get_state(plan), plan.settings.tasks, plan.settings.training.lending_strength
     lenders = tuple(
         name
-        for name in select_lending_tasks(task, state.affinity, plan.event_counts)
+        for name in select_lending_tasks(task, state.affinity, get_directive(plan).event_counts)
         if strength and name in base.heads and state.get_task(name).output_variance
     )
     affinities = [min(max(state.affinity[task][name], -1), 1) for name in lenders]
     squares = [affinity * affinity for affinity in affinities]
-    event_ratios = [plan.event_counts[task] / plan.event_counts[name] for name in lenders]
+    event_ratios = [
+        get_directive(plan).event_counts[task] / get_directive(plan).event_counts[name] for name in lenders
+    ]
     # The fourth power gives most of the variance to the most related lenders.
     shares = normalize_weights(
         {
@@ -96,7 +99,9 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
             declared = min(strength, 1) * affinity * max(1 - ratio, 0)
             mean += shares[name] * declared * direction
             reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
-    reliability = plan.event_counts[task] / (plan.event_counts[task] + _HALF_RELIABLE_EVENT_COUNT)
+    reliability = get_directive(plan).event_counts[task] / (
+        get_directive(plan).event_counts[task] + _HALF_RELIABLE_EVENT_COUNT
+    )
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
     dispersion = state.squared_errors.get(task, 1) if tasks[task].type == "regression" else 1
@@ -124,28 +129,30 @@ def _compute_signal_factor(
     chance (empirical Bayes). The prior stays about as wide as the head's own weights, which can be large in
     directions of low variance.
     """
-    state = plan.learning_state
+    state = get_state(plan)
     if state.get_task(task).signal is UNSET:
         return 1.0
     weights = get_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     mean_square = compute_dot(weights, weights) / len(weights)
     weight_factor = _MINIMUM_WEIGHT_FRACTION * mean_square / dispersion / _WEIGHT_VARIANCE
-    signal = estimate_signal(state.get_task(task), plan.event_counts[task])
+    signal = estimate_signal(state.get_task(task), get_directive(plan).event_counts[task])
     if (result := state.get_task(task).cross_validation) and plan.settings.tasks[task].type == "binary":
-        confirmed_signal = result.minimum_evidence / plan.event_counts[task]
+        confirmed_signal = result.minimum_evidence / get_directive(plan).event_counts[task]
         signal = max(signal, min(_CROSS_VALIDATED_SIGNAL_GAIN * confirmed_signal, 1))
     return max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR)
 
 
 def _compute_cross_validation_factor(plan: RoundPlan, task: str) -> float:
     """Return a factor on the prior variance: above 1 for several episodes, and below 1 for memorization."""
-    result, cycle = plan.learning_state.get_task(task).cross_validation, plan.learning_state.cycle
+    result, cycle = get_state(plan).get_task(task).cross_validation, get_state(plan).cycle
     if result is UNSET or cycle is None:
         return 1.0
     factor = 1.0
     if plan.settings.tasks[task].type == "binary":
-        factor = max(result.episode_count * min(result.minimum_evidence / plan.event_counts[task], 1), 1)
-    if plan.rate < _FINAL_RATE_FRACTION * cycle.peak_rate:
+        factor = max(
+            result.episode_count * min(result.minimum_evidence / get_directive(plan).event_counts[task], 1), 1
+        )
+    if get_directive(plan).rate < _FINAL_RATE_FRACTION * cycle.peak_rate:
         fraction = max(result.confirmed_fraction, _MINIMUM_CONFIRMED_FRACTION)
         factor *= fraction * fraction
     return factor
@@ -157,9 +164,9 @@ def _compute_design_effect(plan: RoundPlan, task: str, signal_factor: float) -> 
     For an outcome, the widened unit shows that correlation. A regression's rows of one stay err in one
     direction, and in a small federation a few long stays can account for all of a weak signal.
     """
-    state = plan.learning_state.get_task(task)
+    state = get_state(plan).get_task(task)
     if plan.settings.tasks[task].type == "binary":
         return state.unit_factor or 1.0
-    row_ratio, size = max(state.row_ratio, 1), plan.event_counts[task] / _LONG_STAY_EVENT_COUNT
+    row_ratio, size = max(state.row_ratio, 1), get_directive(plan).event_counts[task] / _LONG_STAY_EVENT_COUNT
     long_stay_share = max(1 - signal_factor, 0) / (1 + size * size * size * size)
     return row_ratio * (1 + long_stay_share * (math.sqrt(row_ratio) - 1))

@@ -15,8 +15,9 @@ import numpy as np
 from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
 from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.divergence import is_reset_round
-from mtfed.learning.state import parse_state, serialize_state
+from mtfed.learning.optimizer_state import parse_state, serialize_state
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.whitening import whiten_step
 from mtfed.protocol.base import Buffer
@@ -66,13 +67,17 @@ class Transform(Protocol):
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     if is_reset_round(plan):
         return [Reset()]
-    settings, rate = plan.settings.aggregation, plan.rate * plan.step_factor
+    settings, rate = plan.settings.aggregation, get_directive(plan).rate * get_directive(plan).step_factor
     return [
-        TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(plan.learning_state.squared_errors)),
+        TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(get_state(plan).squared_errors)),
         NesterovMomentum(settings.momentum, learning_rate=rate),
-        HashedGain(plan.hashed_gain),
-        Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
-        WeightDecay(plan.weight_decay, input_fraction=plan.input_decay),
+        HashedGain(get_directive(plan).hashed_gain),
+        Whitening(
+            settings.whitening_gain,
+            fraction=get_directive(plan).rate * get_directive(plan).rate,
+            damping=get_directive(plan).whitening_damping,
+        ),
+        WeightDecay(get_directive(plan).weight_decay, input_fraction=get_directive(plan).input_decay),
     ]
 
 

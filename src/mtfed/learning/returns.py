@@ -12,7 +12,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.learning.counts import limit_counts
-from mtfed.protocol.learning import ReturnAttempt
+from mtfed.learning.directive import get_state
+from mtfed.learning.state import ReturnAttempt, read_state
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 
@@ -36,12 +37,13 @@ class TaskReturn:
 
     def __init__(self, base: Manifest, task: str, site_counts: Mapping[str, Mapping[str, int]]) -> None:
         """`site_counts` has each member's registered label counts."""
-        assert base.learning_state.cycle is not None
-        self._base, self._task, self._cycle = base, task, base.learning_state.cycle
+        state = read_state(base)
+        assert state.cycle is not None
+        self._base, self._task, self._cycle = base, task, state.cycle
         self._head = head = base.heads[task]
         self._attempt = (self._cycle.return_attempts or {}).get(task)
         registered = {site_id: counts[task] for site_id, counts in site_counts.items() if task in counts}
-        self._counts = limit_counts(registered, (base.learning_state.count_limits or {}).get(task, {}))
+        self._counts = limit_counts(registered, state.count_limits.get(task, {}))
         self._delivered_count = (self._cycle.delivered_counts or {}).get(task, 0)
         self._site_ids = {*head.site_weights, *head.withheld_sites} if self._delivered_count else set()
 
@@ -148,7 +150,7 @@ class TaskReturn:
 
 def advance_attempts(plan: RoundPlan, task_sites: Mapping[str, Collection[str]]) -> dict[str, ReturnAttempt]:
     """Return the attempts after the round of `plan`, in which `task_sites` have delivered each task."""
-    cycle, attempts = plan.learning_state.cycle, {}
+    cycle, attempts = get_state(plan).cycle, {}
     assert cycle is not None
     for task, site_ids in task_sites.items():
         if (attempt := (cycle.return_attempts or {}).get(task)) is None:

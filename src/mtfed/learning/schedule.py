@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.divergence import has_diverged, has_upgrade_found_divergence, is_restart_pending
 from mtfed.learning.returns import TaskReturn, advance_attempts
+from mtfed.learning.state import CappedCount, Cycle, read_state
 from mtfed.learning.weights import estimate_event_counts
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import AggregationSettings, CappedCount, Cycle, CycleReason, TaskSettings
+from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation
@@ -85,7 +87,7 @@ def plan_cycle(
     `can_train_encoder` is whether the key holders would release the encoder's sum of the sites of `base`.
     `site_counts` has each site's registered label counts, and `capped_site_counts` the members' capped ones.
     """
-    cycle = base.learning_state.cycle
+    cycle = read_state(base).cycle
     capped_counts = _sum_capped_counts(site_counts, capped_site_counts)
     age = base.version - (cycle.base_version if cycle else 0)
     peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
@@ -96,7 +98,7 @@ def plan_cycle(
     if cycle is None or cycle.head_lags is UNSET or has_upgrade_found_divergence(definition, base):
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
-        if base.learning_state.embedding_norm is UNSET and base.version:
+        if read_state(base).embedding_norm is UNSET and base.version:
             peak_rate = min(peak_rate, _UNMEASURED_PEAK_RATE)
     elif reason := _find_restart_reason(
         cycle, base, label_counts, site_counts, returns, retraining_count, can_train_encoder
@@ -111,7 +113,6 @@ def plan_cycle(
             cycle,
             # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
             label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
-            has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
             capped_counts=capped_counts if cycle.capped_counts is UNSET else cycle.capped_counts,
         )
     keeps_failures = reason in (CycleReason.RETURN, CycleReason.NEW_TASK)
@@ -154,11 +155,11 @@ def _sum_capped_counts(
 
 def compute_migration_rate(parent: Manifest) -> float:
     """Return the peak rate of the cycle after a migration. It keeps a running cycle's higher rate."""
-    cycle, tasks = parent.learning_state.cycle, parent.settings.tasks
+    cycle, tasks = read_state(parent).cycle, parent.settings.tasks
     if cycle is None or cycle.has_ended:
         return _compute_restart_rate(cycle)
     label_counts = {task: count for task, count in cycle.label_counts.items() if task in tasks}
-    event_counts = estimate_event_counts(tasks, label_counts, parent.learning_state.squared_errors)
+    event_counts = estimate_event_counts(tasks, label_counts, read_state(parent).squared_errors)
     annealing = _compute_annealing(parent.version - cycle.base_version, math.fsum(event_counts.values()))
     return max(cycle.peak_rate * annealing, _compute_restart_rate(cycle))
 
@@ -173,7 +174,7 @@ def list_outdated_tasks(plan: RoundPlan, base: Manifest) -> set[str]:
 
     Such a head missed the last training round, or returned too late to follow the encoder's earlier steps.
     """
-    cycle = plan.learning_state.cycle
+    cycle = get_state(plan).cycle
     if cycle is None or not cycle.has_ended:
         return set()
     lags, is_last_trained_version = cycle.head_lags or {}, base.step_hash != UNCHANGED_STEP_HASH
@@ -232,43 +233,53 @@ def _has_grown_below_cap(
 
 
 def advance_cycle(
+    cycle: Cycle,
     plan: RoundPlan,
     validations: dict[str, TaskValidation],
+    task_sites: Mapping[str, Collection[str]],
+    summed_tasks: Collection[str],
+) -> Cycle:
+    """Record a round of any phase in its cycle."""
+    cycle = replace(
+        cycle,
+        delivered_counts={
+            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in summed_tasks
+        },
+        return_attempts=advance_attempts(plan, task_sites) or UNSET,
+    )
+    if not cycle.has_ended:
+        return cycle
+    shifted_count = max((state.shifted_count for state in validations.values()), default=0)
+    return replace(cycle, validations=validations, shifted_round_count=shifted_count)
+
+
+def record_training_round(
+    plan: RoundPlan,
     task_sites: Mapping[str, Collection[str]],
     member_counts: Mapping[str, Mapping[str, int]],
     step_fractions: Mapping[str, float],
     *,
     is_encoder_withheld: bool,
 ) -> Cycle:
-    """Record a round in its cycle. `member_counts` and `step_fractions` have the tasks with a quorum."""
-    assert plan.learning_state.cycle is not None
-    cycle = replace(
-        plan.learning_state.cycle,
-        delivered_counts={
-            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in member_counts
-        },
-        return_attempts=advance_attempts(plan, task_sites) or UNSET,
-    )
-    if cycle.has_ended:
-        shifted_count = max((state.shifted_count for state in validations.values()), default=0)
-        return replace(cycle, validations=validations, shifted_round_count=shifted_count)
+    """Record a training round in its cycle. `member_counts` and `step_fractions` have the summed tasks."""
+    cycle = get_directive(plan).cycle
     if is_encoder_withheld:
-        cycle = replace(cycle, withheld_rate_sum=(cycle.withheld_rate_sum or 0) + plan.rate)
+        cycle = replace(cycle, withheld_rate_sum=(cycle.withheld_rate_sum or 0) + get_directive(plan).rate)
     delivered_counts = {
         task: sum(counts[site_id] for site_id in task_sites[task]) for task, counts in member_counts.items()
     }
-    rate_sum, previous = (cycle.rate_sum or 0) + plan.rate, cycle.trained_counts or {}
+    rate_sum, previous = (cycle.rate_sum or 0) + get_directive(plan).rate, cycle.trained_counts or {}
     trained_counts = {
         task: previous.get(task, 0)
-        + plan.rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
+        + get_directive(plan).rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
         for task in plan.settings.tasks
     }
     head_lags, fitted_counts = dict(cycle.head_lags or {}), dict(cycle.fitted_counts or {})
     for task, settings in plan.settings.tasks.items():
         if (count := delivered_counts.get(task)) is None:
-            head_lags[task] = head_lags.get(task, 0) + plan.rate
+            head_lags[task] = head_lags.get(task, 0) + get_directive(plan).rate
             continue
-        head_rate = compute_head_rate(settings, plan.rate)
+        head_rate = compute_head_rate(settings, get_directive(plan).rate)
         if task in head_lags:
             head_lags[task] *= 1 - head_rate
         fitted_count = fitted_counts.get(task, count)
@@ -282,10 +293,12 @@ def advance_cycle(
     )
 
 
+def is_training_complete(cycle: Cycle, base_version: int, event_count: float) -> bool:
+    return _compute_annealing(base_version + 1 - cycle.base_version, event_count) < FINAL_ANNEALING
+
+
 def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
-    """Return the fraction of the full rate for the round on `base_version`. It is 0 after the cycle's end."""
-    if cycle.has_ended:
-        return 0.0
+    """Return the fraction of the full rate for the round on `base_version`."""
     age = base_version + 1 - cycle.base_version
     warmup = 1.0 if cycle.peak_rate > RESTART_PEAK_RATE else min(age / _WARMUP_ROUND_COUNT, 1.0)
     small_data_factor = min(2 * _compute_data_factor(event_count) ** 2, 1.0)

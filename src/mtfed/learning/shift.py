@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from mtfed.learning.directive import get_state
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation, ValidationScope
 from mtfed.tasks import create_task_type
@@ -86,5 +87,5 @@ def _count_reported_subjects(terms: TaskStatistics, subject_counts: Mapping[str,
 
 
 def _get_validations(plan: RoundPlan) -> Mapping[str, TaskValidation]:
-    cycle = plan.learning_state.cycle
+    cycle = get_state(plan).cycle
     return (cycle and cycle.validations) or {}

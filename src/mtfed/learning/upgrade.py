@@ -11,6 +11,7 @@ from msgspec import UNSET
 
 from mtfed.codec import Model
 from mtfed.codec.step import encode_head_step
+from mtfed.learning.directive import get_state
 from mtfed.learning.heads import FreshHead
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import CycleReason
@@ -21,7 +22,7 @@ _MAXIMUM_MEASUREMENT_ROUND_COUNT = 3
 
 
 def is_measurement_round(plan: RoundPlan, parent: Model, fresh_heads: Mapping[str, FreshHead]) -> bool:
-    state, cycle = plan.learning_state, plan.learning_state.cycle
+    state, cycle = get_state(plan), get_state(plan).cycle
     assert cycle is not None
     return (
         plan.code is not None

@@ -9,7 +9,8 @@ from statistics import median_low
 
 from msgspec import UNSET
 
-from mtfed.protocol.learning import AggregationSettings, LearningState, TaskSettings, TaskState
+from mtfed.learning.state import LearnerState
+from mtfed.protocol.learning import AggregationSettings, TaskSettings, TaskState
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
@@ -117,7 +118,7 @@ def estimate_distinct_event_count(
 
 
 def estimate_noise_fraction(
-    tasks: Mapping[str, TaskSettings], task_weights: Mapping[str, float], state: LearningState
+    tasks: Mapping[str, TaskSettings], task_weights: Mapping[str, float], state: LearnerState
 ) -> float:
     """Return the weighted mean of the tasks' unexplained fraction of variance. A binary task counts as 1."""
     fraction = math.fsum(
@@ -162,7 +163,7 @@ def estimate_signal(state: TaskState, event_count: float) -> float:
 def limit_task_weights(
     task_weights: Mapping[str, float],
     event_counts: Mapping[str, float],
-    state: LearningState,
+    state: LearnerState,
     *,
     tasks: Mapping[str, TaskSettings],
     idle_tasks: Collection[str],
@@ -212,7 +213,7 @@ def _compute_weight_limit(
 
 
 def compute_noise_variances(
-    label_counts: Mapping[str, int], event_counts: Mapping[str, float], state: LearningState, strength: float
+    label_counts: Mapping[str, int], event_counts: Mapping[str, float], state: LearnerState, strength: float
 ) -> dict[str, float]:
     """Return `TrainingDirective.encoder_noise_variances`. See journal/white-noise.md.
 

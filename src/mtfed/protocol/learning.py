@@ -6,12 +6,10 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
-from mtfed.protocol.validation import TaskValidation, ValidationScope
+from mtfed.protocol.validation import ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
-_MAXIMUM_WITHHELD_FRACTION = 0.2
-"""No single round has this fraction of a cycle's `rate_sum`. The first one often trains only the heads."""
 
 
 class TaskSettings(Struct, frozen=True, kw_only=True):
@@ -160,114 +158,3 @@ class CycleReason(enum.StrEnum):
     SHIFT = "shift"
     DIVERGENCE = "divergence"
     """An upgrade or a request has found the model far worse than a constant, so training starts anew."""
-
-
-class CappedCount(Struct, frozen=True, kw_only=True):
-    """A task's cap on a site's label count, and the sum of its sites' capped counts."""
-
-    cap: PositiveCount
-    total: PositiveCount
-
-
-class ReturnAttempt(Struct, frozen=True, kw_only=True):
-    """Consecutive cycles that were to train a task on labels which validation rounds had delivered."""
-
-    first_version: Count
-    """The base version of the first of those cycles."""
-    deadline_seconds: NonNegative
-    """That of the rounds when the last one started."""
-    site_ids: tuple[Name, ...]
-    """The sites that delivered the task just before any of them."""
-    untrained_sites: tuple[Name, ...]
-    """Those of `site_ids` that have delivered it in no training round since."""
-    offline_sites: tuple[Name, ...] = ()
-    """Those of `site_ids` that were offline, or lacked the task, while they were `pending_sites`."""
-    pending_sites: tuple[Name, ...] | UnsetType = UNSET
-    """Those of `site_ids` that have delivered no validation round since the last cycle started."""
-    validation_round_count: Count | UnsetType = UNSET
-    """Only release 0.4.1 set it."""
-    retry_count: Count = 0
-    """The number of those cycles that needed no site beyond the ones of the earlier cycles."""
-
-    @property
-    def unable_sites(self) -> set[str]:
-        """The sites that seem to deliver in validation rounds only."""
-        return set(self.untrained_sites).difference(self.offline_sites)
-
-
-class Cycle(Struct, frozen=True, kw_only=True):
-    """One rise and decay of the learning rate, and the validation rounds that follow it.
-
-    A field can be unset so that the manifests of release 0.2.0 keep their encoding.
-    """
-
-    base_version: Count
-    """The version on which the cycle's first round trains."""
-    peak_rate: Fraction
-    label_counts: dict[Name, Count]
-    """Each trained task's total when the cycle started."""
-    best_scores: dict[Name, Finite] | UnsetType = UNSET
-    reference_losses: dict[Name, NonNegative] | UnsetType = UNSET
-    """Only release 0.2.0 set these two."""
-    shifted_round_count: Count = 0
-    """The highest `TaskValidation.shifted_count`."""
-    reason: CycleReason | UnsetType = UNSET
-    has_ended: bool | UnsetType = UNSET
-    retraining_count: Count | UnsetType = UNSET
-    """The number of `mtfed admin retrain` commands before the cycle started."""
-    delivered_counts: dict[Name, Count] | UnsetType = UNSET
-    """The label counts of the last round's updates, for each task that met its quorum."""
-    trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
-    """The mean of those counts over the cycle's rounds, under `count_limits` and weighted by the rates."""
-    fitted_counts: dict[Name, NonNegative] | UnsetType = UNSET
-    """Their mean weighted by each round's share in the head, which is largest for the last rounds."""
-    rate_sum: NonNegative | UnsetType = UNSET
-    head_lags: dict[Name, NonNegative] | UnsetType = UNSET
-    """For each head that has missed rounds of the cycle: the sum of their rates, less what its later steps
-    have made up for. It is unset in a cycle of release 0.3.1 or earlier."""
-    validations: dict[Name, TaskValidation] | UnsetType = UNSET
-    """It is set after the cycle's end."""
-    withheld_rate_sum: NonNegative | UnsetType = UNSET
-    """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
-    is_encoder_retry: bool | UnsetType = UNSET
-    """Whether the cycle makes up for an incomplete one. If it is incomplete too, no other follows it."""
-    return_attempts: dict[Name, ReturnAttempt] | UnsetType = UNSET
-    """For each task whose sites had labels that the model lacked when the cycle started."""
-    capped_counts: dict[Name, CappedCount] | UnsetType = UNSET
-    """For each task that had a site above the cap in the cycle's first round."""
-
-    @property
-    def withheld_fraction(self) -> float:
-        return (self.withheld_rate_sum or 0) / (self.rate_sum or 1)
-
-    @property
-    def is_encoder_incomplete(self) -> bool:
-        """Whether the cycle has ended with too many withheld rounds for the encoder to have converged."""
-        return bool(self.has_ended) and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
-
-
-class LearningState(Struct, frozen=True, kw_only=True):
-    """Derived values that a manifest passes to the next plan. They are not part of the model hash."""
-
-    cycle: Cycle | None = None
-    confirmed_counts: dict[Name, Count] | UnsetType = UNSET
-    """For each task, the most subjects that a training round's sum has had."""
-    count_limits: dict[Name, dict[Name, PositiveCount]] | UnsetType = UNSET
-    """By task and site: the subjects that the site's last sum had room for, if it registered more."""
-    squared_errors: dict[Name, Positive] = {}
-    """The mean squared difference of each task's training head and its targets."""
-    affinity: dict[Name, dict[Name, Finite]] = {}
-    removed_heads: dict[Name, Count] = {}
-    """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
-    loss_scales: dict[Name, Positive] | UnsetType = UNSET
-    """Only the manifests of release 0.1.0 have it."""
-    tasks: dict[Name, TaskState] | UnsetType = UNSET
-    embedding_norm: Positive | UnsetType = UNSET
-    """The mean over all sites' rows."""
-    expected_rms: tuple[Positive, ...] | UnsetType = UNSET
-    """See `UplinkCode`."""
-    class_margins: dict[Name, bool] | UnsetType = UNSET
-    """After a masked round, whether each task that had an update is in `Answer.robust_tasks`."""
-
-    def get_task(self, task: str) -> TaskState:
-        return (self.tasks or {}).get(task, TaskState())

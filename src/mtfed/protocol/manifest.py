@@ -1,12 +1,11 @@
 """The permanent record of each round: a manifest or a refusal."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import UNSET, UnsetType
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import LearningState
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import MetricSummary, ValidationSummary
@@ -86,7 +85,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     updates: tuple[IncludedUpdate, ...]
     """Sorted by site."""
     heads: dict[Name, HeadRecord]
-    learning_state: LearningState
+    learning_state: dict[str, Any]
+    """The learner's versioned state. Only `mtfed.learning` interprets it."""
     specification: SpecificationReference | UnsetType = UNSET
     """It is unset while the model has the specification of version 0."""
     answers: tuple[Receipt, ...] | UnsetType = UNSET

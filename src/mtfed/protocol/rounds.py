@@ -7,7 +7,6 @@ from msgspec import UNSET, Meta, UnsetType
 from mtfed.protocol.base import (
     Count,
     Digest,
-    Fraction,
     Name,
     NonNegative,
     Positive,
@@ -20,11 +19,11 @@ from mtfed.protocol.base import (
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
-from mtfed.protocol.learning import LearningState, TrainingDirective
+from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 9
+PLAN_VERSION: Final = 10
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -56,7 +55,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[9] = PLAN_VERSION
+    format_version: Literal[10] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -73,22 +72,10 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     total_label_counts: dict[Name, Count]
     noisy_counts: dict[Name, dict[Name, PositiveCount]] = {}
     """By site and task, the subjects under a privacy budget, also a spent one. They only lower `coverage`."""
-    event_counts: dict[Name, NonNegative] = {}
-    """For each task that has labels: about its positives, if they are rare."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """See `TrainingDirective`."""
-    learning_state: LearningState
-    rate: Fraction = 1.0
-    """The fraction of the full learning rate."""
-    step_factor: Fraction = 1.0
-    """A further factor on the encoder's step, below 1 if a task has too little signal for its weight."""
-    weight_decay: Fraction = 0.0
-    """The fraction of each of the encoder's matrices that the round removes."""
-    input_decay: Fraction = 0.0
-    """The further fraction that it removes of a built-in encoder's `INPUT_TENSOR`."""
-    hashed_gain: Positive = 1.0
-    """The factor on the step of each hashed matrix."""
-    whitening_damping: NonNegative = 1.0
+    directive: bytes
+    """The learner's encoded `Directive`. Only `mtfed.learning` interprets it."""
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that were never fresh or are below the class minimum. They do not train the encoder."""
     code: UplinkCode | None

@@ -16,7 +16,10 @@ from mtfed.aggregation.planning import plan_round, select_members
 from mtfed.aggregation.protection import SitePolicy
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, load_site_dataset
+from mtfed.learning.learner import Learner
+from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import Transform, create_optimizer
+from mtfed.learning.state import LearnerState, read_state
 from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
@@ -115,7 +118,7 @@ class InProcessFederation:
             policy=policy or Policy(permitted_encoder=definition.encoder),
             resources=ResourceSettings(device=device),
         )
-        self._optimizer_factory = optimizer_factory
+        self.learner: Learner = create_learner(optimizer_factory)
         self._trainers: dict[str, SiteTrainer] = {}
         self._key_rings: dict[str, KeyRing] = {}
         self._round_number = 0
@@ -124,6 +127,10 @@ class InProcessFederation:
         self._anchor_versions: dict[str, int] = {}
         for site_id, dataset in datasets.items():
             self.set_dataset(site_id, dataset)
+
+    @property
+    def state(self) -> LearnerState:
+        return read_state(self.manifest)
 
     def set_dataset(self, site_id: str, dataset: SiteDataset, policy: Policy | None = None) -> None:
         """Add a site or replace its data, from the next round on. `policy` overrides the common one."""
@@ -169,6 +176,7 @@ class InProcessFederation:
             retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
+            learner=self.learner,
             offline_sites=members.keys() - {update.receipt.site_id for update in self.manifest.updates},
             site_policies={
                 site_id: SitePolicy(
@@ -228,7 +236,7 @@ class InProcessFederation:
                 receipts=receipts,
                 answers=self._collect_answers(plan, plan.masking, receipts, blobs) if plan.masking else (),
                 read_payload=lambda receipt: blobs[receipt.digest],
-                optimizer_factory=self._optimizer_factory,
+                learner=self.learner,
                 thread_count=thread_count,
             )
         except RoundRefusedError as error:

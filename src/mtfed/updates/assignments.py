@@ -2,8 +2,7 @@
 
 from msgspec.structs import replace
 
-from mtfed.learning.divergence import list_diverged_tasks
-from mtfed.learning.shift import select_validation_scope
+from mtfed.learning.lifecycle import DEFAULT_LEARNER
 from mtfed.learning.weights import (
     compute_task_shares,
     normalize_weights,
@@ -39,11 +38,20 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
     noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
     target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
     training = plan.settings.training
-    if any(task in plan.settings.tasks for task in list_diverged_tasks(plan.learning_state)):
-        training = replace(training, anchor_strength=0.0)
     if training.reduced_noise_factor < 1 and not member.allows_reduced_encoder_noise:
         # The plan counts on all of this site's noise, even if it has consented since.
         training = replace(training, encoder_noise=1.0)
+    directive = TrainingDirective(
+        training=training,
+        tasks=plan.settings.tasks,
+        loss_weights=loss_weights,
+        noise_site_counts={task: noise_site_counts[task] for task in shares},
+        budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
+        encoder_noise_variances={task: plan.encoder_noise_variances[task] for task in shares if plan.code},
+        capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
+        shares_validation_noise=plan.masking is not None,
+        is_last_round_unread=plan.is_last_round_unread,
+    )
     return Assignment(
         epoch=plan.epoch,
         round_number=plan.round_number,
@@ -57,21 +65,5 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         clip_factor=plan.settings.aggregation.clip_factor,
         target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
-        directive=TrainingDirective(
-            training=training,
-            tasks=plan.settings.tasks,
-            loss_weights=loss_weights,
-            noise_site_counts={task: noise_site_counts[task] for task in shares},
-            budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
-            encoder_noise_variances={
-                task: plan.encoder_noise_variances[task] for task in shares if plan.code
-            },
-            capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
-            squared_errors=plan.learning_state.squared_errors,
-            task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
-            embedding_norm=plan.learning_state.embedding_norm or 1.0,
-            validation_scopes={task: select_validation_scope(plan, task) for task in shares},
-            shares_validation_noise=plan.masking is not None,
-            is_last_round_unread=plan.is_last_round_unread,
-        ),
+        directive=DEFAULT_LEARNER.direct_site(plan, directive),
     )

@@ -6,8 +6,9 @@ from typing import Literal
 from mtfed.codec import derive_sign_seed
 from mtfed.codec.sizes import MAXIMUM_QUANTIZED_BITS
 from mtfed.codec.subspace import reduce_layout, select_shapes
+from mtfed.learning.state import LearnerState
 from mtfed.protocol.definition import Definition, Subspace
-from mtfed.protocol.learning import LearningState, TrainingSettings
+from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import UplinkCode
 from mtfed.protocol.settings import Settings
 
@@ -29,7 +30,7 @@ def compute_initial_rms(training: TrainingSettings, bits: int) -> float:
 def plan_code(
     definition: Definition,
     settings: Settings,
-    state: LearningState,
+    state: LearnerState,
     *,
     round_number: int,
     retry_rms: Sequence[float],

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import select_label_counts
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Manifest
@@ -160,7 +161,7 @@ def _describe_missing_sites(sites: Sequence[SiteStatus]) -> str:
 
 def list_encoder_alerts(manifest: Manifest) -> list[str]:
     """In the first round, small sites and those with a privacy budget often train only the heads."""
-    cycle = manifest.learning_state.cycle
+    cycle = read_state(manifest).cycle
     if cycle is not None and cycle.is_encoder_incomplete:
         remedy = "Run `mtfed admin retrain`" if cycle.is_encoder_retry else "A cycle starts"
         return [

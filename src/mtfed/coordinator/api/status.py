@@ -27,11 +27,12 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
+from mtfed.learning.directive import get_state
+from mtfed.learning.state import Cycle, read_state
 from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus, SiteStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.learning import Cycle
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
@@ -122,7 +123,7 @@ class StatusReporter:
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=round_logic.get_required_site_count(record, settings, is_masked=is_masked),
             cycle=_describe_cycle(
-                (plan if current_round and plan else manifest).learning_state.cycle, settings
+                (get_state(plan) if current_round and plan else read_state(manifest)).cycle, settings
             ),
             retraining_count=settings.retraining_count or 0,
             removed_tasks=settings.removed_tasks,

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import describe_declines
 from mtfed.learning.returns import TaskReturn
+from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.settings import Settings
@@ -74,7 +75,7 @@ def describe_task(
             "Without the site that has the most, its sites have too few subjects in one class. To train it, "
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
-    elif task in manifest.heads and manifest.learning_state.cycle:
+    elif task in manifest.heads and read_state(manifest).cycle:
         site_counts = {site.site_id: site.label_counts for site in members}
         advice = _describe_deferral(TaskReturn(manifest, task, site_counts))
     return TaskStatus(

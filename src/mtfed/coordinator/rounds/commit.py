@@ -16,6 +16,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.coordinator.rounds.key_holders import needs_third_answer
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import (
@@ -197,6 +198,6 @@ class RoundCommitter:
 def _check_manifest(manifest: Manifest) -> None:
     """Only decoding checks a record's bounds, and an undecodable version would end every replica."""
     try:
-        decode(encode(manifest), Manifest)
+        read_state(decode(encode(manifest), Manifest))
     except FormatError as error:
         raise RoundRefusedError(RefusalReason.NON_FINITE_AGGREGATE, str(error)) from error

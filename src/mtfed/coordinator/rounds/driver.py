@@ -31,6 +31,7 @@ from mtfed.coordinator.rounds.key_holders import (
 )
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import FormatError, MtfedError, RefusalReason, UnavailableError
@@ -304,7 +305,7 @@ def _encode_plan(plan: RoundPlan) -> bytes:
     """Only decoding checks a record's bounds, and no replica could read a plan that exceeds one."""
     data = encode(plan)
     try:
-        decode(data, RoundPlan)
+        get_directive(decode(data, RoundPlan))
     except FormatError as error:
         raise _InvalidPlanError(f"the settings give a value that is out of range ({error})") from error
     return data

@@ -1,0 +1,50 @@
+"""What the learner decides for one round. The plan stores it, so that every replica uses the same values."""
+
+import functools
+
+from mtfed.learning.state import Cycle, LearnerState
+from mtfed.protocol.base import Fraction, Name, NonNegative, Positive, Struct, decode
+from mtfed.protocol.rounds import RoundPlan
+
+
+class Directive(Struct, frozen=True, kw_only=True):
+    state: LearnerState
+    """The state on which the round starts. Its cycle names the round's phase."""
+    trains_encoder: bool = False
+    """Whether the plan has an `UplinkCode`."""
+    task_weights: dict[Name, NonNegative]
+    """Each task's weight in the encoder's loss."""
+    encoder_noise_variances: dict[Name, NonNegative] = {}
+    """As in `TrainingDirective`, if every site adds its part of the noise."""
+    event_counts: dict[Name, NonNegative] = {}
+    """For each task that has labels: about its positives, if they are rare."""
+    rate: Fraction = 1.0
+    """The fraction of the full learning rate."""
+    step_factor: Fraction = 1.0
+    """A further factor on the encoder's step, below 1 if a task has too little signal for its weight."""
+    weight_decay: Fraction = 0.0
+    """The fraction of each of the encoder's matrices that the round removes."""
+    input_decay: Fraction = 0.0
+    """The further fraction that it removes of a built-in encoder's `INPUT_TENSOR`."""
+    hashed_gain: Positive = 1.0
+    """The factor on the step of each hashed matrix."""
+    whitening_damping: NonNegative = 1.0
+
+    @property
+    def cycle(self) -> Cycle:
+        assert self.state.cycle is not None
+        return self.state.cycle
+
+
+def get_directive(plan: RoundPlan) -> Directive:
+    """Return the directive of `plan`, or raise `FormatError`. Repeated calls take constant time."""
+    return _decode_directive(plan.directive)
+
+
+def get_state(plan: RoundPlan) -> LearnerState:
+    return get_directive(plan).state
+
+
+@functools.lru_cache(maxsize=4)
+def _decode_directive(data: bytes) -> Directive:
+    return decode(data, Directive)

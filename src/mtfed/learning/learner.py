@@ -1,0 +1,129 @@
+"""The interface between aggregation and the learning algorithm.
+
+A learner reads only registered counts and sums over sites. `aggregation` has quorums, masks and staleness.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Protocol
+
+from mtfed.codec import UNCHANGED_STEP, Model
+from mtfed.learning.counts import compute_count_limits, limit_counts, list_subject_counts
+from mtfed.learning.directive import Directive
+from mtfed.learning.divergence import list_diverged_tasks
+from mtfed.learning.state import LearnerState
+from mtfed.learning.sums import RoundSums
+from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
+from mtfed.protocol.base import Buffer
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.settings import Settings
+from mtfed.protocol.validation import ValidationSummary
+
+LabelCounts = Mapping[str, Mapping[str, int]]
+"""By site and task."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlanningContext:
+    definition: Definition
+    settings: Settings
+    base: Manifest
+    label_counts: LabelCounts
+    """The registered counts."""
+    capped_counts: LabelCounts
+    """The members' counts under the cap."""
+    retraining_count: int
+    can_train_encoder: bool
+    """Whether the key holders would release the encoder's sum of the sites of `base`."""
+
+    @cached_property
+    def capped_totals(self) -> dict[str, int]:
+        members = self.capped_counts.values()
+        return {task: sum(counts.get(task, 0) for counts in members) for task in self.settings.tasks}
+
+    @cached_property
+    def uncapped_totals(self) -> dict[str, int]:
+        """It has only the tasks that have a member."""
+        totals: dict[str, int] = {}
+        for site_id, counts in self.capped_counts.items():
+            for task in counts:
+                totals[task] = totals.get(task, 0) + min(
+                    self.label_counts[site_id][task], MAXIMUM_LABEL_COUNT
+                )
+        return totals
+
+
+@dataclass(frozen=True, kw_only=True)
+class SealedRound:
+    definition: Definition
+    plan: RoundPlan
+    base: Manifest
+    parent: Model
+    optimizer_state: Buffer | None
+    sums: RoundSums
+    task_sites: Mapping[str, Sequence[str]]
+    """The sites that delivered each task, also below its quorum."""
+    thread_count: int
+
+    @cached_property
+    def count_limits(self) -> dict[str, dict[str, int]]:
+        """The next `LearnerState.count_limits`."""
+        tasks = self.sums.tasks if self.plan.code else {}
+        summed_counts = {task: float(terms["subject_count"]) for task, terms in tasks.items()}
+        return compute_count_limits(self.plan, self.task_sites, summed_counts)
+
+    @cached_property
+    def member_counts(self) -> dict[str, dict[str, int]]:
+        """Each member's subjects under `count_limits`, for each task of `sums`."""
+        plan, limits = self.plan, self.count_limits
+        return {
+            task: limit_counts(list_subject_counts(plan, task, plan.members), limits.get(task, {}))
+            for task in self.sums.tasks
+        }
+
+
+@dataclass(frozen=True, kw_only=True)
+class Step:
+    data: bytes = UNCHANGED_STEP
+    """The encoded change of the model."""
+    optimizer_state: Buffer | None = None
+    changed_heads: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    """The tasks whose head `data` changes, each with its `HeadRecord.lending_tasks`."""
+    outdated_tasks: Collection[str] = ()
+    """See `HeadRecord.is_outdated`."""
+    validations: Mapping[str, ValidationSummary] = field(default_factory=dict)
+    """The metrics of the parent version."""
+
+
+class Learner(Protocol):
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive:
+        """Return the directive of the round on the version that has `state`."""
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+        """Return one site's `directive` with the learner's fields, for the tasks of its `loss_weights`."""
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
+        """Return the step and the next state. Only the tasks in `sealed.sums` may change in either."""
+
+
+class Phase(Protocol):
+    """A kind of round in a cycle. It is a `Learner` that can end."""
+
+    name: str
+
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
+        """Return None once the phase is complete. The cycle's next phase then plans the round."""
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective: ...
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]: ...
+
+
+def list_idle_tasks(base: Manifest, state: LearnerState) -> tuple[str, ...]:
+    """Return `RoundPlan.untrained_tasks` for a round on `base` that starts on `state`."""
+    tasks = [task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum]
+    return tuple(dict.fromkeys([*tasks, *list_diverged_tasks(state)]))

@@ -1,0 +1,258 @@
+"""The rounds of a cycle that train the encoder and the heads."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from mtfed.codec import derive_sign_seed, encode_step
+from mtfed.learning.affinity import update_affinity
+from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.directive import Directive, get_state
+from mtfed.learning.divergence import list_diverged_tasks
+from mtfed.learning.evidence import update_cross_validation
+from mtfed.learning.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
+from mtfed.learning.learner import PlanningContext, SealedRound, Step, list_idle_tasks
+from mtfed.learning.optimizer import Transform, compute_encoder_step
+from mtfed.learning.schedule import (
+    RESTART_PEAK_RATE,
+    compute_hashed_gain,
+    compute_input_decay,
+    compute_noise_factor,
+    compute_rate,
+    compute_weight_decay,
+    compute_whitening_damping,
+    is_training_complete,
+    record_training_round,
+)
+from mtfed.learning.state import LearnerState, read_state
+from mtfed.learning.sums import RoundSums
+from mtfed.learning.upgrade import encode_measurement_step, is_measurement_round
+from mtfed.learning.weights import (
+    MAXIMUM_LABEL_COUNT,
+    compute_noise_variances,
+    compute_row_gain,
+    compute_task_weights,
+    estimate_distinct_event_count,
+    estimate_event_counts,
+    estimate_noise_fraction,
+    limit_task_weights,
+)
+from mtfed.protocol.definition import BUILTIN_ENCODERS
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import RoundPlan
+
+OptimizerFactory = Callable[[RoundPlan], Sequence[Transform]]
+
+_INPUT_DECAY_DELAY_ROUND_COUNT = 6
+"""A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
+
+
+@dataclass
+class TrainingPhase:
+    optimizer_factory: OptimizerFactory
+    name: str = "training"
+
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
+        directive = create_frozen_directive(state, context)
+        base, settings, cycle = context.base, context.settings, directive.cycle
+        event_count = math.fsum(directive.event_counts.values())
+        if is_training_complete(cycle, base.version, event_count):
+            return None
+        rate = compute_rate(cycle, base.version, event_count)
+        noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
+        noise_strength *= compute_noise_factor(cycle, base.version, event_count, directive.step_factor)
+        can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base))
+        return replace(
+            directive,
+            trains_encoder=True,
+            encoder_noise_variances=compute_noise_variances(
+                context.capped_totals, directive.event_counts, read_state(base), noise_strength
+            ),
+            rate=rate,
+            weight_decay=compute_weight_decay(
+                settings.aggregation,
+                rate,
+                event_count,
+                peak_rate=cycle.peak_rate if can_relearn_features else 1,
+            ),
+            input_decay=_plan_input_decay(directive, context, rate),
+            hashed_gain=compute_hashed_gain(event_count),
+            whitening_damping=compute_whitening_damping(event_count),
+        )
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+        state, training = get_state(plan), directive.training
+        if any(task in plan.settings.tasks for task in list_diverged_tasks(state)):
+            training = replace(training, anchor_strength=0.0)
+        task_states = {task: state.get_task(task) for task in directive.loss_weights}
+        return replace(directive, training=training, task_states=task_states)
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
+        plan, sums = sealed.plan, sealed.sums
+        confirmed_counts = _confirm_subject_counts(plan, sealed.base, sums)
+        step_fractions = {
+            task: _compute_step_fraction(
+                plan, task, list_subject_counts(plan, task, sealed.task_sites[task]), confirmed_counts[task]
+            )
+            for task in sums.tasks
+        }
+        fresh_heads = update_heads(sealed.definition.layout, plan, sealed.parent, sums.tasks, step_fractions)
+        data, optimizer_state = self._encode_step(sealed, fresh_heads)
+        step = Step(
+            data=data,
+            optimizer_state=optimizer_state,
+            changed_heads={task: head.lending_tasks for task, head in fresh_heads.items()},
+        )
+        return step, replace(
+            _advance_tasks(state, sealed, fresh_heads, step_fractions),
+            cycle=record_training_round(
+                plan,
+                sealed.task_sites,
+                sealed.member_counts,
+                step_fractions,
+                is_encoder_withheld=_is_encoder_untrained(plan, sums),
+            ),
+            confirmed_counts=confirmed_counts,
+            affinity=update_affinity(plan, {task: head.head for task, head in fresh_heads.items()}),
+            embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
+        )
+
+    def _encode_step(self, sealed: SealedRound, heads: Mapping[str, FreshHead]) -> tuple[bytes, bytes | None]:
+        """Return the step and the next optimizer state."""
+        plan, layout = sealed.plan, sealed.definition.layout
+        assert plan.code is not None
+        if is_measurement_round(plan, sealed.parent, heads):
+            return encode_measurement_step(layout, sealed.parent, heads), None
+        encoder_step, optimizer_state = compute_encoder_step(
+            self.optimizer_factory(plan),
+            layout=layout,
+            subspace=plan.code.subspace,
+            parent=sealed.parent.encoder,
+            sums=sealed.sums,
+            optimizer_state=sealed.optimizer_state,
+            thread_count=sealed.thread_count,
+        )
+        step = encode_step(
+            layout,
+            subspace=plan.code.subspace,
+            coefficients=encoder_step.delta,
+            parent_factors=encoder_step.parent_factors,
+            heads={task: head.head for task, head in heads.items()},
+            training_heads={task: head.training_head for task, head in heads.items()},
+            sign_seed=derive_sign_seed(sealed.definition.seed, plan.round_number, "downlink"),
+            bits=plan.downlink_bits,
+            thread_count=sealed.thread_count,
+        )
+        return step, optimizer_state
+
+
+def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Directive:
+    """Return the directive of a round that keeps the encoder. It has the tasks' weights and event counts."""
+    tasks, totals, code_count = (
+        context.settings.tasks,
+        context.capped_totals,
+        len(context.definition.features),
+    )
+    base_state = read_state(context.base)
+    event_counts = estimate_event_counts(tasks, totals, base_state.squared_errors)
+    effective_counts = {
+        task: total * compute_row_gain(base_state.get_task(task).row_ratio) for task, total in totals.items()
+    }
+    exponent = context.settings.aggregation.task_weight_exponent
+    task_weights, step_factor = limit_task_weights(
+        compute_task_weights(effective_counts, event_counts, exponent, code_count=code_count),
+        estimate_event_counts(tasks, context.uncapped_totals, state.squared_errors),
+        state,
+        tasks=tasks,
+        idle_tasks=list_idle_tasks(context.base, state),
+        code_count=code_count,
+    )
+    return Directive(
+        state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0, step_factor=step_factor
+    )
+
+
+def _plan_input_decay(directive: Directive, context: PlanningContext, rate: float) -> float:
+    definition, tasks, totals = context.definition, context.settings.tasks, context.uncapped_totals
+    if definition.encoder not in BUILTIN_ENCODERS or definition.is_pretrained:
+        return 0.0
+    event_counts = estimate_event_counts(tasks, totals, directive.state.squared_errors)
+    decay = directive.step_factor * compute_input_decay(
+        context.settings.aggregation,
+        rate,
+        estimate_distinct_event_count(directive.task_weights, totals, event_counts),
+        code_count=len(definition.features),
+        has_stale_head=_has_stale_head(context.base),
+    )
+    if directive.cycle.peak_rate <= RESTART_PEAK_RATE:
+        # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
+        noise_fraction = estimate_noise_fraction(tasks, directive.task_weights, directive.state)
+        return decay * (directive.step_factor * math.sqrt(noise_fraction))
+    age = context.base.version - directive.cycle.base_version
+    return 0.0 if age < _INPUT_DECAY_DELAY_ROUND_COUNT else decay
+
+
+def _has_stale_head(base: Manifest) -> bool:
+    return any(head.is_stale and not head.is_untrained for head in base.heads.values())
+
+
+def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
+    """Return whether a masked round had local steps, but its sum was withheld or no site could add to it."""
+    return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
+
+
+def _confirm_subject_counts(plan: RoundPlan, parent: Manifest, sums: RoundSums) -> dict[str, int]:
+    """Return the next `confirmed_counts`. Release 0.4.0 trained its heads for the registered counts."""
+    confirmed = dict(get_state(plan).confirmed_counts)
+    for task, terms in sums.tasks.items():
+        if task not in confirmed and task in parent.heads and parent.heads[task].changed_version:
+            confirmed[task] = sum(list_subject_counts(plan, task, plan.members).values())
+        count = min(round(float(terms["subject_count"])), MAXIMUM_LABEL_COUNT * len(plan.members))
+        confirmed[task] = max(confirmed.get(task, 0), count)
+    return confirmed
+
+
+def _compute_step_fraction(
+    plan: RoundPlan, task: str, delivered_counts: Mapping[str, int], confirmed_count: int
+) -> float:
+    """Return the delivered fraction of the task's subjects, which scales its head's step.
+
+    Absent sites count beyond the cap only up to `confirmed_count`, so no overstated count stops a head.
+    """
+    delivered_count = sum(delivered_counts.values())
+    capped_count = delivered_count + sum(
+        member.label_counts.get(task, 0)
+        for site_id, member in plan.members.items()
+        if site_id not in delivered_counts
+    )
+    registered_count = sum(list_subject_counts(plan, task, plan.members).values())
+    return delivered_count / max(capped_count, min(registered_count, confirmed_count))
+
+
+def _advance_tasks(
+    state: LearnerState,
+    sealed: SealedRound,
+    fresh_heads: Mapping[str, FreshHead],
+    delivered_fractions: Mapping[str, float],
+) -> LearnerState:
+    """Return `state` with what the next step of each of `fresh_heads` needs."""
+    records = {}
+    for task, head in fresh_heads.items():
+        cross_validation = update_cross_validation(
+            sealed.plan,
+            task,
+            head.state,
+            add_surplus_noise(sealed.plan, task, sealed.sums.tasks[task], delivered_fractions[task]),
+            delivered_fraction=delivered_fractions[task],
+            code_count=len(sealed.definition.features),
+        )
+        records[task] = replace(
+            state.get_record(task),
+            head=replace(head.state, cross_validation=cross_validation),
+            squared_error=head.squared_error,
+        )
+    return replace(state, tasks=state.tasks | records)
