@@ -3,6 +3,7 @@
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
+from mtfed.codec.heads import Head, split_head
 from mtfed.codec.snapshot import (
     Model,
     create_initial_model,
@@ -27,6 +28,7 @@ from mtfed.codec.step import (
 __all__ = [
     "UNCHANGED_STEP",
     "UNCHANGED_STEP_HASH",
+    "Head",
     "Model",
     "Vector",
     "apply_step",
@@ -45,4 +47,5 @@ __all__ = [
     "measure_snapshot_size",
     "parse_model",
     "serialize_model",
+    "split_head",
 ]

@@ -1,7 +1,6 @@
 """Bounds-checked, zero-copy reading of the binary formats."""
 
 import struct
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -33,12 +32,12 @@ class Reader:
 
     def __init__(self, data: Buffer, format_name: str) -> None:
         self._remaining = memoryview(data).cast("B").toreadonly()
-        self._format_name = format_name
+        self.format_name = format_name
 
     def read_bytes(self, size: int) -> memoryview:
         if size > len(self._remaining):
             raise FormatError(
-                f"the {self._format_name} is truncated: "
+                f"the {self.format_name} is truncated: "
                 f"a field needs {size} bytes, {len(self._remaining)} remain"
             )
         field, self._remaining = self._remaining[:size], self._remaining[size:]
@@ -51,7 +50,7 @@ class Reader:
     def read_floats(self, count: int) -> Vector:
         """Return a read-only view of `count` finite values."""
         values = np.frombuffer(self.read_bytes(4 * count), dtype="<f4")
-        check_finite(values, f"the {self._format_name}")
+        check_finite(values, f"the {self.format_name}")
         return values
 
     def read_bitmap(self, count: int) -> NDArray[np.bool_]:
@@ -62,34 +61,26 @@ class Reader:
         """Return the format version. Each of `preambles` is the same magic number and a one-byte version."""
         magic, version = self.read_fields("<4sB")
         if magic != (expected := preambles[0][:4]):
-            raise FormatError(f"the {self._format_name} starts with {magic!r}, expected {expected!r}")
+            raise FormatError(f"the {self.format_name} starts with {magic!r}, expected {expected!r}")
         if version not in (versions := [preamble[4] for preamble in preambles]):
             names = " or ".join(map(str, versions))
-            raise FormatError(f"the {self._format_name} has format version {version}, expected {names}")
+            raise FormatError(f"the {self.format_name} has format version {version}, expected {names}")
         return int(version)
 
     def read_header(self, header_type: type[T]) -> T:
         """Decode a length-prefixed MessagePack header. Only the canonical encoding is accepted."""
         (size,) = self.read_fields("<I")
         if size > _MAXIMUM_HEADER_SIZE:
-            raise FormatError(
-                f"the {self._format_name} header has {size} bytes, above {_MAXIMUM_HEADER_SIZE}"
-            )
+            raise FormatError(f"the {self.format_name} header has {size} bytes, above {_MAXIMUM_HEADER_SIZE}")
         encoded = self.read_bytes(size)
         header = decode(encoded, header_type)
         if encode(header) != encoded:
-            raise FormatError(f"the {self._format_name} header is not canonically encoded")
+            raise FormatError(f"the {self.format_name} header is not canonically encoded")
         return header
-
-    def read_heads(self, tasks: Sequence[str], head_size: int) -> dict[str, Vector]:
-        """Return a copy of one vector per task."""
-        if list(tasks) != sorted(set(tasks)):
-            raise FormatError(f"the tasks of the {self._format_name} are not sorted and distinct")
-        return {task: self.read_floats(head_size).copy() for task in tasks}
 
     def read_remainder(self) -> memoryview:
         return self.read_bytes(len(self._remaining))
 
     def check_end(self) -> None:
         if len(self._remaining):
-            raise FormatError(f"the {self._format_name} has {len(self._remaining)} trailing bytes")
+            raise FormatError(f"the {self.format_name} has {len(self._remaining)} trailing bytes")

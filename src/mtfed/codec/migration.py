@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector
+from mtfed.codec.heads import split_head
 from mtfed.codec.snapshot import create_initial_model
 from mtfed.protocol.base import Buffer, Count, Finite, PositiveCount, Struct
 from mtfed.protocol.definition import Layout, ModelSpecification
@@ -94,10 +95,15 @@ def migrate_encoder(migration: Migration, values: Reader, parent: Vector) -> Vec
 def migrate_heads(migration: Migration, heads: Mapping[str, Vector]) -> dict[str, Vector]:
     runs, migrated_heads = (migration.head_runs,), {}
     for task, source in heads.items() if migration.head_runs else ():
-        head = migrated_heads[task] = np.zeros(migration.specification.layout.head_size, np.float32)
-        _copy_entries(runs, source, head)
-        if migration.removed_outputs:
-            head[-1] = float(head[-1]) + _sum_removed_terms(migration, source)
+        head_size = migration.specification.layout.head_size
+        head = migrated_heads[task] = np.zeros((*source.shape[:-1], head_size), np.float32)
+        for index, (source_row, row) in enumerate(
+            zip(np.atleast_2d(source), np.atleast_2d(head), strict=True)
+        ):
+            _copy_entries(runs, source_row, row)
+            if migration.removed_outputs:
+                bias = split_head(head).bias
+                bias[index] = float(bias[index]) + _sum_removed_terms(migration, source_row)
     return migrated_heads
 
 

@@ -5,10 +5,12 @@ from dataclasses import dataclass, field, replace
 
 import blake3
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector
 from mtfed.codec.hash_stream import read_hash_stream
+from mtfed.codec.heads import OutputCounts, get_head_shape, list_output_counts, read_heads
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
@@ -25,7 +27,7 @@ class Model:
     encoder: Vector
     """The tensors of the layout, flattened, in order."""
     heads: Mapping[str, Vector]
-    """An absent head is all zeros."""
+    """See `mtfed.codec.heads`. An absent head is all zeros."""
     training_heads: Mapping[str, Vector] = field(default_factory=dict)
     """The heads that the encoder trains against. An absent one equals the task's head."""
     pending_change: bytes = b""
@@ -49,19 +51,21 @@ class Model:
 class _SnapshotHeader(Struct, frozen=True, kw_only=True):
     parameter_count: Count
     tasks: tuple[Name, ...]
+    output_counts: OutputCounts | UnsetType = UNSET
 
 
 class _TrainingHeader(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
     pending_size: Count
+    output_counts: OutputCounts | UnsetType = UNSET
 
 
-def get_head(layout: Layout, model: Model, task: str) -> Vector:
-    return model.heads[task] if task in model.heads else np.zeros(layout.head_size, np.float32)
+def get_head(layout: Layout, model: Model, task: str, output_count: int = 1) -> Vector:
+    return model.heads.get(task, np.zeros(get_head_shape(layout.head_size, output_count), np.float32))
 
 
-def get_training_head(layout: Layout, model: Model, task: str) -> Vector:
-    return model.training_heads[task] if task in model.training_heads else get_head(layout, model, task)
+def get_training_head(layout: Layout, model: Model, task: str, output_count: int = 1) -> Vector:
+    return model.training_heads.get(task, get_head(layout, model, task, output_count))
 
 
 def create_initial_model(layout: Layout, seed: int) -> Model:
@@ -88,7 +92,13 @@ def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
         yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
     else:
         yield _MIGRATED_PREAMBLE + encode_header(model.specification)
-    yield encode_header(_SnapshotHeader(parameter_count=model.encoder.size, tasks=tuple(sorted(model.heads))))
+    yield encode_header(
+        _SnapshotHeader(
+            parameter_count=model.encoder.size,
+            tasks=tuple(sorted(model.heads)),
+            output_counts=list_output_counts(model.heads),
+        )
+    )
     yield _get_bytes(model.encoder)
     yield from (_get_bytes(model.heads[task]) for task in sorted(model.heads))
     if has_training_state:
@@ -98,7 +108,13 @@ def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
 def serialize_training_state(model: Model) -> bytes:
     """Return the parts of `model` that no prediction uses."""
     tasks = tuple(sorted(model.training_heads))
-    header = encode_header(_TrainingHeader(tasks=tasks, pending_size=len(model.pending_change)))
+    header = encode_header(
+        _TrainingHeader(
+            tasks=tasks,
+            pending_size=len(model.pending_change),
+            output_counts=list_output_counts(model.training_heads),
+        )
+    )
     return b"".join(
         [header, *(_get_bytes(model.training_heads[task]) for task in tasks), model.pending_change]
     )
@@ -110,7 +126,7 @@ def add_training_state(layout: Layout, model: Model, data: Buffer) -> Model:
     header = reader.read_header(_TrainingHeader)
     if not header.tasks and not header.pending_size:
         raise FormatError("the training state is empty")
-    training_heads = reader.read_heads(header.tasks, layout.head_size)
+    training_heads = read_heads(reader, header.tasks, layout.head_size, header.output_counts)
     pending_change = bytes(reader.read_bytes(header.pending_size))
     reader.check_end()
     return replace(model, training_heads=training_heads, pending_change=pending_change)
@@ -149,7 +165,7 @@ def parse_model(initial_layout: Layout, data: Buffer) -> Model:
             f"the snapshot has {header.parameter_count} parameters, expected {layout.parameter_count}"
         )
     encoder = reader.read_floats(header.parameter_count)
-    heads = reader.read_heads(header.tasks, layout.head_size)
+    heads = read_heads(reader, header.tasks, layout.head_size, header.output_counts)
     model = Model(encoder.copy(), heads, specification=specification)
     if version == 1:
         reader.check_end()

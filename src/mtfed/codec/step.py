@@ -7,11 +7,13 @@ A step that changes the model specification has the format of `codec.migration`.
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite, convert_vector
+from mtfed.codec.heads import OutputCounts, encode_heads, list_output_counts, read_heads
 from mtfed.codec.kernels import sum_squares
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
@@ -44,6 +46,7 @@ UNCHANGED_STEP_HASH = hash_bytes(UNCHANGED_STEP)
 
 class _StepHeader(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
+    output_counts: OutputCounts | UnsetType = UNSET
 
 
 class _ChangeHeader(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -79,13 +82,13 @@ def encode_step(
     `heads` and `training_heads` have the same tasks, and replace the parent's.
     Raises `FormatError` for a wrong shape or a non-finite value.
     """
-    header = _StepHeader(tasks=tuple(sorted(heads)))
+    header = _StepHeader(tasks=tuple(sorted(heads)), output_counts=list_output_counts(heads))
     factors = tuple(map(float, parent_factors))
     change_header = _ChangeHeader(sign_seed=sign_seed, parent_factors=factors, subspace=subspace)
     vectors = [
-        convert_vector(group[task], layout.head_size, f"head {task!r}").data
+        data
         for group in (heads, training_heads)
-        for task in header.tasks
+        for data in encode_heads(group, layout.head_size, header.output_counts)
     ]
     delta = encode_delta(
         reduce_layout(layout, subspace),
@@ -102,8 +105,8 @@ def encode_head_step(layout: Layout, heads: Mapping[str, Vector]) -> bytes:
 
     Each of `heads` replaces both the task's head and its training head.
     """
-    header = _StepHeader(tasks=tuple(sorted(heads)))
-    vectors = (convert_vector(heads[task], layout.head_size, f"head {task!r}").data for task in header.tasks)
+    header = _StepHeader(tasks=tuple(sorted(heads)), output_counts=list_output_counts(heads))
+    vectors = encode_heads(heads, layout.head_size, header.output_counts)
     return b"".join([_HEAD_STEP_PREAMBLE, encode_header(header), *vectors])
 
 
@@ -128,8 +131,10 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         return _apply_head_step(layout, parent, reader)
     if version == 1:
         return _apply_version_1_step(layout, parent, reader, thread_count)
-    tasks = reader.read_header(_StepHeader).tasks
-    heads, training_heads = (reader.read_heads(tasks, layout.head_size) for _ in range(2))
+    header = reader.read_header(_StepHeader)
+    heads, training_heads = (
+        read_heads(reader, header.tasks, layout.head_size, header.output_counts) for _ in range(2)
+    )
     encoder = compute_training_encoder(layout, parent, thread_count=thread_count)
     parent.training_encoder_cache.clear()  # Otherwise an anchor would retain two encoders.
     return Model(
@@ -142,7 +147,8 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
 
 
 def _apply_head_step(layout: Layout, parent: Model, reader: Reader) -> Model:
-    heads = reader.read_heads(reader.read_header(_StepHeader).tasks, layout.head_size)
+    header = reader.read_header(_StepHeader)
+    heads = read_heads(reader, header.tasks, layout.head_size, header.output_counts)
     reader.check_end()
     parent.training_encoder_cache.clear()
     return Model(
@@ -232,7 +238,7 @@ def _apply_change(
 def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_count: int) -> Model:
     """Version 1 applies at once. It has one factor for all quantized tensors, and a delta for each head."""
     header = reader.read_header(_Version1Header)
-    heads = reader.read_heads(header.tasks, layout.head_size)
+    heads = read_heads(reader, header.tasks, layout.head_size)
     for task, head in heads.items():
         parent_head = convert_vector(get_head(layout, parent, task), layout.head_size, f"head {task!r}")
         with np.errstate(over="ignore"):
