@@ -31,11 +31,9 @@ def export_version(
 
     mtfed.export_version("cluster/admin", "model")
     """
-    import asyncio
-    from concurrent.futures import ThreadPoolExecutor
-
     from mtfed.admin import export
     from mtfed.admin.client import AdminClient
+    from mtfed.runtime.event_loops import run_in_new_loop
 
     async def run_export() -> int:
         async with AdminClient(Path(admin_directory)) as client:
@@ -44,24 +42,28 @@ def export_version(
             )
         return record.version
 
-    # A notebook's thread already runs an event loop.
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(asyncio.run, run_export()).result()
+    return run_in_new_loop(run_export())
 
 
 def export_site_version(
-    state_directory: str | Path, output_directory: str | Path, *, tag: str | None = None, shared: bool = False
+    state_directory: str | Path,
+    output_directory: str | Path,
+    *,
+    tag: str | None = None,
+    shared: bool = False,
+    offline: bool = False,
 ) -> int:
-    """Export a site's version, or the one that has `tag`, without the network, and return its number.
+    """Export a site's version, or the one that has `tag`, and return its number.
 
         mtfed.export_site_version("site-state", "model")
 
     The heads are adapted to the site's data. With `shared`, the export is the federation's version.
+    The coordinator confirms which version `tag` names. With `offline`, the site's last record is used.
     """
     from mtfed.site.commands import export
 
     result = export.export_site_version(
-        Path(state_directory), Path(output_directory), tag=tag, is_shared=shared
+        Path(state_directory), Path(output_directory), tag=tag, is_shared=shared, is_offline=offline
     )
     return result.manifest.version
 

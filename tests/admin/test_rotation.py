@@ -146,7 +146,7 @@ async def test_a_rotation_after_a_restore_leaves_the_later_versions_usable(start
             await run_command("coordinator", "rotate-signing-key")
             await cluster.wait_until(lambda: state.read_trust().record, "the rotation's arrival")
         for tag in (None, "clinical"):
-            assert mtfed.export_site_version(state.directory, tmp_path / "model", tag=tag) == 4
+            assert mtfed.export_site_version(state.directory, tmp_path / "model", tag=tag, offline=True) == 4
 
         await run_command("coordinator", "restore", tmp_path / "newer", "--output-directory", tmp_path / "3")
         async with run_replicas(tmp_path / "3/replica-1"):

@@ -35,6 +35,8 @@ async def test_a_tag_survives_a_crash_and_selects_the_export(tmp_path, sites_dir
         with pytest.raises(RequestError, match="already names version 1; add --move"):
             await run_command("admin", "tag", TAG, 2)
         await run_command("admin", "tag", TAG, 2, "--move")
+        with pytest.raises(ConfigurationError, match="version 0 has no trained head"):
+            await run_command("admin", "tag", TAG, 0, "--move")
         await cluster.replicas["replica-1"].kill()
 
         listing = await read_json("versions")

@@ -127,7 +127,7 @@ async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
         await wait_until(RetainedVersion(state, "installed", 1, 8).read_record)
         await wait_until(RetainedVersion(state, "tagged", 1, 2).read_record)
         for tag, code_count in (("clinical", len(features) - 8), (None, len(features) + 300)):
-            export_site_version(state.directory, tmp_path / "site-export", tag=tag)
+            await asyncio.to_thread(export_site_version, state.directory, tmp_path / "site-export", tag=tag)
             assert len(load_export(tmp_path / "site-export").definition.features) == code_count
         assert (await audit_site(state.directory)).discrepancies == ()
 

@@ -131,6 +131,31 @@ def test_evaluate_warns_of_scores_that_include_the_train_split(export_directory,
     )
 
 
+def test_each_prediction_names_its_version_and_model(export_directory, small_cohort, tmp_path):
+    invoke_successfully("predict", export_directory, small_cohort / "test", "--output-directory", tmp_path)
+    model_hash = load_export(export_directory).manifest.model_hash
+    predictions = pl.read_parquet(tmp_path / "predictions.parquet")
+    assert predictions.select("version", "model_hash").unique().rows() == [(6, model_hash)]
+    footer = pl.read_parquet_metadata(tmp_path / "meds_evaluation/mortality.parquet")
+    assert (footer["mtfed.version"], footer["mtfed.model_hash"]) == ("6", model_hash)
+
+
+def test_a_rare_outcome_is_predicted_from_its_mean_risk_or_a_stated_threshold(
+    export_directory, small_cohort, tmp_path
+):
+    arguments = ("predict", export_directory, small_cohort / "test", "--output-directory", tmp_path)
+    for text, message in (("length_of_stay=0.1", "binary tasks are"), ("mortality=5", "from 0 to 1")):
+        with pytest.raises(ConfigurationError, match=message):
+            invoke_successfully(*arguments, "--threshold", text)
+    invoke_successfully(*arguments, "--threshold", "mortality=0.11")
+    for path in (tmp_path / "meds_evaluation").iterdir():
+        table = pl.read_parquet(path)
+        probabilities, is_positive = table["predicted_boolean_probability"], table["predicted_boolean_value"]
+        threshold = float(pl.read_parquet_metadata(path)["mtfed.threshold"])
+        assert threshold == pytest.approx(0.11 if path.stem == "mortality" else probabilities.mean())
+        assert is_positive.equals(probabilities >= threshold) and 0 < is_positive.mean() < 1
+
+
 def test_predict_writes_the_closed_schema_of_meds_evaluation(export_directory, small_cohort, tmp_path):
     result = invoke_successfully(
         "predict", export_directory, small_cohort / "test", "--output-directory", tmp_path, "--json"

@@ -10,6 +10,7 @@ import safetensors.torch
 from msgspec.structs import replace
 
 import mtfed
+from mtfed.codec import hash_model
 from mtfed.data.dataset import load_site_dataset
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.export import export_model, load_export, write_export
@@ -136,7 +137,10 @@ def write_adapted_export(model_directory, data_directory, output_directory):
 
 def test_an_adapted_export_can_be_recalibrated_and_is_verified(model_directory, data_directory, tmp_path):
     adapted = write_adapted_export(model_directory, data_directory, tmp_path / "adapted")
-    assert json.loads((tmp_path / "adapted/export.json").read_text())["format_version"] == 3
+    summary = json.loads((tmp_path / "adapted/export.json").read_text())
+    assert (summary["format_version"], summary["model_hash"]) == (4, hash_model(adapted.export.model))
+    assert summary["model_hash"] != load_model(model_directory).model_hash
+    assert adapted.predict(data_directory)["model_hash"].unique().to_list() == [summary["model_hash"]]
     assert adapted.evaluate(data_directory, split="held_out")["days"].r2 > 0.9
     adapted.recalibrate(write_hospital(tmp_path / "data", offset=2), tmp_path / "shifted")
     before, after = (item.model.heads["days"] for item in (adapted.export, load_export(tmp_path / "shifted")))

@@ -20,11 +20,11 @@ async def wait_for_retention(state, kind, version):
     await wait_until(RetainedVersion(state, kind, 1, version).read_record)
 
 
-async def check_export(federation, state, *, tag=None):
+async def check_export(federation, state, *, tag=None, offline=False):
     """Export at the site, compare the files with the administrator's, and return the version."""
     actual, expected = federation.directory / "actual", federation.directory / "expected"
     version = await asyncio.to_thread(
-        mtfed.export_site_version, state.directory, actual, tag=tag, shared=True
+        mtfed.export_site_version, state.directory, actual, tag=tag, shared=True, offline=offline
     )
     await export_version(federation.admin, version, output_directory=expected)
     assert {path.name: path.read_bytes() for path in actual.iterdir()} == {
@@ -63,6 +63,7 @@ async def test_the_default_export_adapts_the_allowed_heads_and_says_so(start_fed
     assert "adapted to this site's data: sepsis." in result.stdout
     assert "patient data" in (directory / "PRIVACY.txt").read_text()
     adapted = mtfed.load_model(directory)
+    assert adapted.model_hash in result.stdout and adapted.export.manifest.model_hash not in result.stdout
     predictions = adapted.predict(tmp_path / "alpha-data", tasks=["sepsis"])
     assert predictions["prediction"].mean() == pytest.approx(0.1, abs=0.02)
     assert files == {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
@@ -160,6 +161,29 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
     assert [record.version for record in list_installations(state)] == list(range(24))
     with pytest.raises(ConfigurationError, match="its tags are: clinical, newest"):
         await check_export(federation, state, tag="absent")
+
+
+async def test_a_stopped_or_revoked_site_exports_no_obsolete_tag(start_federation):
+    federation = await start_federation(last_version=3)
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    await wait_for_retention(state, "installed", 3)
+    await federation.admin.set_tag("clinical", 1)
+    await wait_for_retention(state, "tagged", 1)
+    await federation.stop_site(state)
+
+    await federation.admin.set_tag("clinical", 2, allows_move=True)
+    with pytest.raises(UnavailableError, match="version 2, which tag 'clinical' names"):
+        await check_export(federation, state, tag="clinical")
+    await federation.admin.set_tag("clinical", 3, allows_move=True)
+    assert await check_export(federation, state, tag="clinical") == 3
+    await federation.admin.delete_tag("clinical")
+    with pytest.raises(ConfigurationError, match="no tag 'clinical'"):
+        await check_export(federation, state, tag="clinical")
+    await federation.admin.revoke_site("alpha")
+    with pytest.raises(UnavailableError, match=r"is revoked.*--offline"):
+        await check_export(federation, state, tag="clinical")
+    assert await check_export(federation, state, tag="clinical", offline=True) == 1
 
 
 @pytest.mark.usefixtures("endless_cycle")

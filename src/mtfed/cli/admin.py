@@ -262,7 +262,13 @@ def tag_version(
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Name a version. Every site keeps a tagged version, and can export it by that name."""
-    run_with_client(admin_directory, lambda client: client.set_tag(tag, version, allows_move=allows_move))
+    from mtfed.admin import tags
+
+    untrained_tasks = run_with_client(
+        admin_directory, lambda client: tags.tag_version(client, tag, version, allows_move=allows_move)
+    )
+    if untrained_tasks:
+        print_warning(f"version {version} has no prediction for {', '.join(untrained_tasks)}")
     print_line(f"Tagged version {version} as {tag}.")
     print_line(f"`mtfed export` and `mtfed site export` select it with --tag {shlex.quote(tag)}.")
 

@@ -2,7 +2,7 @@
 
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -64,7 +64,12 @@ def evaluate_export(
     }
     if as_json:
         print_json(
-            {"version": predictor.version, "tasks": results, "untrained_tasks": predictor.untrained_tasks}
+            {
+                "version": predictor.version,
+                "model_hash": predictor.model_hash,
+                "tasks": results,
+                "untrained_tasks": predictor.untrained_tasks,
+            }
         )
         return
     print_table(
@@ -98,18 +103,32 @@ def write_predictions(
             exists=True,
         ),
     ] = None,
+    threshold_texts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--threshold",
+            metavar="TASK=PROBABILITY",
+            help="The probability from which meds_evaluation/ predicts a positive. Repeatable.",
+            show_default="the task's mean prediction",
+        ),
+    ] = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write an exported version's predictions for a MEDS dataset."""
+    from mtfed.model.inference.prediction_files import check_thresholds
+
+    thresholds = dict(map(_parse_threshold, threshold_texts or ()))
     with _open_predictor(model_directory, device, permit_encoder) as predictor:
+        check_thresholds(thresholds, predictor.binary_tasks)
         predictions = predictor.predict(data_directory, tasks=tasks or (), split=split, index_path=index_path)
-        paths = predictor.write_predictions(predictions, output_directory)
+        paths = predictor.write_predictions(predictions, output_directory, thresholds=thresholds)
     if as_json:
         print_json(
             {
                 "version": predictor.version,
+                "model_hash": predictor.model_hash,
                 "prediction_count": predictions.height,
                 "stale_tasks": [name for name in predictor.stale_tasks if not tasks or name in tasks],
                 "untrained_tasks": predictor.untrained_tasks,
@@ -124,6 +143,14 @@ def write_predictions(
     print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{suffix}:")
     for path in paths:
         print_line(f"  {path}")
+
+
+def _parse_threshold(text: str) -> tuple[str, float]:
+    task, _, number = text.rpartition("=")
+    with suppress(ValueError):
+        if task:
+            return task, float(number)
+    raise typer.BadParameter(f"{text!r} is not of the form sepsis=0.05", param_hint="--threshold")
 
 
 def recalibrate_export(

@@ -398,6 +398,12 @@ class OutcomeResponse(Struct, frozen=True, kw_only=True):
     refusal_reason: RefusalReason | None = None
 
 
+class TagsResponse(Struct, frozen=True, kw_only=True):
+    epoch: PositiveCount
+    versions: dict[Name, Count]
+    """The version of each tag, from a linearizable read."""
+
+
 class ProbeRequest(Struct, frozen=True, kw_only=True):
     """Measures the link. `padding` must be all zeros, and the response has `response_size` zeros."""
 
@@ -422,6 +428,7 @@ UPLOAD_ANSWER = Endpoint("/v1/site/answer", UploadRequest, UploadResponse)
 DECLINE = Endpoint("/v1/site/decline", DeclineRequest, Empty)
 HEARTBEAT = Endpoint("/v1/site/heartbeat", HeartbeatRequest, HeartbeatResponse)
 GET_OUTCOME = Endpoint("/v1/site/outcome", OutcomeRequest, OutcomeResponse)
+GET_TAGS = Endpoint("/v1/site/tags", Empty, TagsResponse)
 PROBE = Endpoint("/v1/site/probe", ProbeRequest, ProbeResponse)
 
 DOWNLOAD_PATH = "/v1/site/versions/{version}/{artifact}"

@@ -47,6 +47,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.DECLINE,
     site_api.HEARTBEAT,
     site_api.GET_OUTCOME,
+    site_api.GET_TAGS,
     site_api.PROBE,
 )
 _KEEPALIVE_SECONDS = 20.0

@@ -41,8 +41,14 @@ def export_version(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     tag: TagOption = None,
     is_shared: SharedOption = False,
+    is_offline: Annotated[
+        bool,
+        typer.Option(
+            "--offline", help="Use the version that --tag last named here, without asking the coordinator."
+        ),
+    ] = False,
 ) -> None:
-    """Write the site's version, with heads adapted to its data. It needs no network, and the site may run."""
+    """Write the site's version, with heads adapted to its data. Only --tag needs the network."""
     limit_threads(state_directory)
     from mtfed.site.commands.export import export_site_version
     from mtfed.site.versions.store import read_installed_version
@@ -51,15 +57,22 @@ def export_version(
     installed = read_installed_version(state, state.read_epoch())
     with print_warnings(), show_progress() as report_progress:
         export = export_site_version(
-            state_directory, output_directory, tag=tag, is_shared=is_shared, report_progress=report_progress
+            state_directory,
+            output_directory,
+            tag=tag,
+            is_shared=is_shared,
+            is_offline=is_offline,
+            report_progress=report_progress,
         )
     manifest = export.manifest
-    print_line(f"Wrote version {manifest.version} (model hash {manifest.model_hash}) to {output_directory}.")
+    print_line(f"Wrote version {manifest.version} (model hash {export.model_hash}) to {output_directory}.")
     if export.recalibrations:
         print_line(
             f"These heads are adapted to this site's data: {', '.join(export.recalibrations)}. "
             "Keep this export in the hospital; to pass the model on, export it with --shared."
         )
+    if tag is not None and is_offline:
+        print_warning(f"tag {tag!r} is not confirmed, and may have moved since the site's last poll")
     if tag is None and installed and installed.record.version > manifest.version:
         print_warning(
             f"the site has installed version {installed.record.version}, but lacks its manifest so far"

@@ -77,6 +77,7 @@ class SiteRoutes:
             self._create_route(site_api.DECLINE, self._record_decline),
             self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
             self._create_route(site_api.GET_OUTCOME, self._get_outcome),
+            self._create_route(site_api.GET_TAGS, self._get_tags),
             self._create_route(site_api.PROBE, self._answer_probe),
         ]
 
@@ -292,6 +293,10 @@ class SiteRoutes:
             applied_tasks=manifest.list_applied_tasks(site.site_id),
             withheld_tasks=manifest.list_withheld_tasks(site.site_id),
         )
+
+    async def _get_tags(self, site: AuthenticatedSite, _: Empty) -> site_api.TagsResponse:
+        await self._synchronize_view(site)
+        return site_api.TagsResponse(epoch=self._view.federation.epoch, versions=self._view.tags.versions)
 
     async def _answer_probe(
         self, _: AuthenticatedSite, request: site_api.ProbeRequest

@@ -15,6 +15,7 @@ them have, a reader takes the others from that directory.
 """
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -82,11 +83,12 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3] = 1
-    """2 if the export has training state, is recalibrated, or follows a migration. 3 if it is adapted."""
+    format_version: Literal[1, 2, 3, 4] = 1
+    """2 if the export has training state or follows a migration, and 4 if a hospital has changed it."""
     federation: str
     version: Count
     model_hash: Digest
+    """`Export.model_hash`. In formats 2 and 3, a changed model has the hash of the federation's version."""
     manifest_hash: Digest
     file_hashes: dict[str, Digest]
     """Of the other JSON files' bytes, so that they still verify after a record gains a field."""
@@ -132,6 +134,11 @@ class Export:
     recalibrations: Mapping[str, Recalibration] = field(default_factory=dict)
     manifest_hash: Digest | None = None
     """The signed one. A manifest that an earlier release stored can have other bytes if encoded again."""
+
+    @functools.cached_property
+    def model_hash(self) -> Digest:
+        """The hash of the parameters that predict. It is the manifest's unless a head was changed."""
+        return hash_model(self.model) if self.recalibrations else self.manifest.model_hash
 
 
 def export_model(
@@ -198,13 +205,12 @@ def write_export(output_directory: Path, export: Export) -> None:
         documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
-    is_adapted = any(record.weight_offsets for record in export.recalibrations.values())
     is_extended = documents.keys() & _OPTIONAL_FILE_NAMES or model.specification
     summary = ExportSummary(
-        format_version=3 if is_adapted else 2 if is_extended else 1,
+        format_version=4 if export.recalibrations else 2 if is_extended else 1,
         federation=definition.name,
         version=manifest.version,
-        model_hash=manifest.model_hash,
+        model_hash=export.model_hash,
         manifest_hash=export.manifest_hash or hash_bytes(encode(manifest)),
         file_hashes={file_name: hash_bytes(text) for file_name, text in documents.items()},
         tasks={

@@ -1,9 +1,8 @@
 """Scoring MEDS datasets with an exported version. `mtfed.load_model` is the entry point."""
 
 import contextlib
-import io
 import warnings
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +22,7 @@ from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs
 from mtfed.model.inference.export import Export, Recalibration, shift_head, write_export
+from mtfed.model.inference.prediction_files import write_prediction_files
 from mtfed.model.inference.recalibration import (
     RECALIBRATION_SUBJECT_COUNT,
     count_minority_subjects,
@@ -33,11 +33,7 @@ from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarnin
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.storage.files import write_atomically
 from mtfed.tasks import create_task_type
-
-PREDICTIONS_FILE_NAME = "predictions.parquet"
-MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
 
 
 class Predictor:
@@ -52,7 +48,11 @@ class Predictor:
     ) -> None:
         self.export = export
         self.version = export.manifest.version
+        self.model_hash = export.model_hash
         self.tasks = export.manifest.settings.tasks
+        self.binary_tasks = tuple(
+            name for name, task in self.tasks.items() if not create_task_type(task).is_continuous
+        )
         self.stale_tasks = export.manifest.stale_tasks
         self.untrained_tasks = tuple(
             name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
@@ -85,8 +85,9 @@ class Predictor:
         The subjects and times come from the Parquet file `index_path`, else from the label files of
         `tasks`, else from those of the model's other tasks, else from each subject's last event.
         The columns are `subject_id`, `original_subject_id`, `prediction_time`, `task`, `prediction` (a
-        probability, or a value in the label's unit), `label` (null if unknown), `is_stale` and `has_events`
-        (false if the subject has no event of the schema). A recalibrated export adds `is_recalibrated`.
+        probability, or a value in the label's unit), `label` (null if unknown), `is_stale`, `has_events`
+        (false if the subject has no event of the schema), `version` and `model_hash`. A recalibrated export
+        adds `is_recalibrated`.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         if index_path is None and (
@@ -118,7 +119,7 @@ class Predictor:
                 has_events=has_events,
             ).pipe(_remove_repeated_rows)
             for name, task in selected.items()
-        )
+        ).with_columns(version=pl.lit(self.version, pl.Int64), model_hash=pl.lit(self.model_hash))
         if not self.recalibrations:
             return predictions
         return predictions.with_columns(is_recalibrated=pl.col("task").is_in(list(self.recalibrations)))
@@ -196,29 +197,21 @@ class Predictor:
             )
         return dict(zip(task_names, outputs.T, strict=True))
 
-    def write_predictions(self, predictions: pl.DataFrame, output_directory: str | Path) -> list[Path]:
+    def write_predictions(
+        self,
+        predictions: pl.DataFrame,
+        output_directory: str | Path,
+        *,
+        thresholds: Mapping[str, float] | None = None,
+    ) -> list[Path]:
         """Write the result of `predict` into a new directory, and return the paths.
 
-        The labelled rows of each binary task are also written in the closed schema of `meds-evaluation`.
+        The labelled rows of each binary task are also written for `meds-evaluation`. A row is predicted
+        positive from its task's value in `thresholds`, by default the mean prediction of those rows.
         """
-        if not predictions["prediction"].is_finite().all():  # Polars orders NaN above every threshold.
-            raise DataError("the column prediction contains NaN or infinity")
-        tables = {Path(PREDICTIONS_FILE_NAME): predictions}
-        for name, task in self.tasks.items():
-            labelled = predictions.filter(pl.col("task") == pl.lit(name), pl.col("label").is_not_null())
-            if not create_task_type(task).is_continuous and labelled.height:
-                tables[Path(MEDS_EVALUATION_DIRECTORY_NAME, f"{name}.parquet")] = labelled.select(
-                    "subject_id",
-                    "prediction_time",
-                    boolean_value=pl.col("label") == 1,
-                    predicted_boolean_value=pl.col("prediction") >= 0.5,
-                    predicted_boolean_probability="prediction",
-                )
-        with stage_output(Path(output_directory)) as directory:
-            for path, table in tables.items():
-                table.write_parquet(content := io.BytesIO())
-                write_atomically(directory / path, content.getbuffer(), mode=0o600)
-        return [output_directory / path for path in tables]
+        return write_prediction_files(
+            predictions, Path(output_directory), binary_tasks=self.binary_tasks, thresholds=thresholds or {}
+        )
 
     def select_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
         if unknown := [name for name in names if name not in self.tasks]:

@@ -1,4 +1,4 @@
-"""`mtfed site export`: a version that the site has retained, without any request to the coordinator."""
+"""`mtfed site export`: a version that the site has retained. Only a tag needs the coordinator."""
 
 from pathlib import Path
 
@@ -7,7 +7,9 @@ from mtfed.data.read_policy import ReadPolicy
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.export import Export, write_export
 from mtfed.protocol.errors import DataError
+from mtfed.runtime.event_loops import run_in_new_loop
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.site.commands.tags import fetch_tagged_version
 from mtfed.site.configuration import SiteConfiguration
 from mtfed.site.state import SiteState
 from mtfed.site.versions.retained import read_retained_version
@@ -19,14 +21,17 @@ def export_site_version(
     *,
     tag: str | None = None,
     is_shared: bool = False,
+    is_offline: bool = False,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Export:
     """Write the version that has `tag` (default: the site's version), with heads adapted to the site's data.
 
-    With `is_shared`, write the same files as `mtfed export`, and read no data.
+    With `is_shared`, write the same files as `mtfed export`, and read no data. With `is_offline`, `tag`
+    names the version that the coordinator last announced to the site.
     """
     state = SiteState(state_directory)
-    export = read_shared_export(state, tag=tag)
+    version = None if tag is None or is_offline else run_in_new_loop(fetch_tagged_version(state, tag))
+    export = read_shared_export(state, tag=tag, tagged_version=version)
     if not is_shared:
         configuration = state.read_configuration()
         configuration.policy.check_encoder(export.definition)
@@ -40,8 +45,8 @@ def export_site_version(
     return export
 
 
-def read_shared_export(state: SiteState, *, tag: str | None) -> Export:
-    record, manifest, model = read_retained_version(state, tag=tag)
+def read_shared_export(state: SiteState, *, tag: str | None, tagged_version: int | None = None) -> Export:
+    record, manifest, model = read_retained_version(state, tag=tag, tagged_version=tagged_version)
     definition = state.read_definition().apply_specification(model.specification)
     return Export(definition, manifest, model, manifest_hash=record.manifest_hash)
 

@@ -81,12 +81,16 @@ def list_retained_versions(state: SiteState, kind: Kind, epoch: int) -> list[Ret
 
 
 def read_retained_version(
-    state: SiteState, *, tag: str | None = None
+    state: SiteState, *, tag: str | None = None, tagged_version: int | None = None
 ) -> tuple[VersionRecord, Manifest, Model]:
-    """Return the version that has `tag`, or else the newest installed version whose manifest is here."""
+    """Return the version that has `tag`, or else the newest installed version whose manifest is here.
+
+    `tagged_version` overrides the version that the coordinator last announced for `tag`.
+    """
     epoch, deadline = state.read_epoch(), time.monotonic() + _RETENTION_TIMEOUT_SECONDS
     while True:
-        has_timed_out, version = time.monotonic() > deadline, _select_version(state, epoch, tag)
+        has_timed_out = time.monotonic() > deadline
+        version = _select_version(state, epoch, tag) if tagged_version is None else tagged_version
         # A tag can be deleted, so the site's own version comes only from `installed/`, which only advances.
         kinds = get_args(Kind) if tag else ("installed",)
         candidates = [RetainedVersion(state, kind, epoch, version) for kind in kinds]
@@ -97,8 +101,9 @@ def read_retained_version(
                 return candidate.read_contents()
         if has_timed_out:
             raise UnavailableError(
-                f"the site has not yet downloaded all files of version {version}; it does so in the "
-                "background, so leave `mtfed site run` running and repeat this command"
+                f"the site has not yet downloaded all files of version {version}"
+                + (f", which tag {tag!r} names" if tag else "")
+                + "; it does so in the background, so leave `mtfed site run` running and repeat this command"
             )
         time.sleep(0.02)
 
