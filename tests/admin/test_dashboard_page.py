@@ -8,6 +8,7 @@ import pytest
 from playwright.async_api import expect
 
 from mtfed.admin.directory import AdminDirectory
+from mtfed.protocol.endpoint import RELEASE
 from mtfed.protocol.settings import SiteSettings
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import run_cluster
@@ -361,6 +362,7 @@ async def test_the_page_tells_validation_from_training_and_marks_an_outage_that_
             "2 sites only validated the head of sepsis in this round. "
             f"It was last trained in v{trained_version}."
         )
+        await expect(page.locator("#sites tr", has_text="beta")).to_contain_text(RELEASE.partition(".dev")[0])
 
         await cluster.sites["beta"].kill()
         card = page.locator(".task.blocked")
@@ -368,3 +370,9 @@ async def test_the_page_tells_validation_from_training_and_marks_an_outage_that_
         await apply_settings(cluster, last_version=40)
         await expect(card.locator(".stale-range")).to_have_count(5)
         await expect(card.locator("svg")).to_contain_text("v40")
+
+        await apply_settings(cluster, last_version=None, pace="fixed", round_seconds=3600)
+        await expect(page.locator("#activity .badge").first).to_have_text("1 of 2 heads converged")
+        await expect(page.locator("#activity .good")).to_have_count(0)
+        output = await run_command("status", "--admin-directory", cluster.admin_directory)
+        assert "1 of 2 heads are stale" in output and "Converged" not in output

@@ -49,7 +49,7 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
         replica.address.host, replica.address.port, ssl=create_client_context(replica.paths)
     )
     try:
-        writer.write(b"POST /v1/site/poll HTTP/1.1\r\nHost: test\r\nMtfed-Protocol: 1\r\n\r\n")
+        writer.write(b"POST /v1/site/poll HTTP/1.1\r\nHost: test\r\nMtfed-Protocol: 2\r\n\r\n")
         assert b" 503 " in await asyncio.wait_for(reader.read(), 30)  # It returns once the connection closes.
     finally:
         writer.transport.abort()

@@ -28,7 +28,7 @@ async def connection(start_cluster):
     async with aiohttp.ClientSession(
         cluster.replicas["replica-1"].url,
         connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=directory.ca_certificate)),
-        headers={PROTOCOL_HEADER: "1", "Authorization": f"Bearer {directory.read_token()}"},
+        headers={PROTOCOL_HEADER: "2", "Authorization": f"Bearer {directory.read_token()}"},
     ) as session:
         yield cluster, session
 
@@ -43,13 +43,15 @@ async def test_bad_requests_get_a_code_and_leave_the_replica_serving(connection)
     status_path = admin_api.GET_STATUS.path
     cases = [
         (status_path, {"Authorization": "Bearer wrong"}, encode(Empty()), ErrorCode.UNAUTHORIZED),
-        (status_path, {PROTOCOL_HEADER: "2"}, encode(Empty()), ErrorCode.PROTOCOL_MISMATCH),
+        (status_path, {PROTOCOL_HEADER: "3"}, encode(Empty()), ErrorCode.PROTOCOL_MISMATCH),
         (status_path, {}, b"\xc1", ErrorCode.BAD_REQUEST),
         (status_path, {}, encode({"unknown": 1}), ErrorCode.BAD_REQUEST),
         (status_path, {"Content-Encoding": "gzip"}, gzip.compress(bytes(10**8)), ErrorCode.BAD_REQUEST),
         (status_path, {}, send_chunks(), ErrorCode.TOO_LARGE),
         (admin_api.REVOKE.path, {}, encode({"site_id": "../x"}), ErrorCode.BAD_REQUEST),
         (site_api.POLL.path, {}, b"", ErrorCode.UNAUTHORIZED),
+        (site_api.POLL.path, {PROTOCOL_HEADER: "1"}, b"", ErrorCode.PROTOCOL_MISMATCH),
+        (status_path, {PROTOCOL_HEADER: "1"}, b"\xc1", ErrorCode.BAD_REQUEST),
         (site_api.POLL.path, {site_api.CALLER_HEADER: "AAAA"}, b"", ErrorCode.BAD_REQUEST),
     ]
     for path, headers, body, expected in cases:

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
 from mtfed.coordinator.alerts import Alerts
-from mtfed.coordinator.api.site_status import describe_missing_key_holders, describe_stall, list_site_statuses
+from mtfed.coordinator.api.site_status import describe_site_shortage, list_site_statuses
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.learning.directive import get_state
+from mtfed.protocol.endpoint import RELEASE
 from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase
 from mtfed.storage.records import SiteRecord
@@ -54,6 +55,12 @@ def describe_federation(
     return sites, describe_task(
         "rare", settings, manifest, sites, records, quorum=4, changed_at=None, now=NOW
     )
+
+
+def describe_shortage(sites, quorum, **settings):
+    member_ids = [site.site_id for site in sites]
+    settings = Settings(tasks=TASKS, **settings)
+    return describe_site_shortage(sites, member_ids, settings, encoder_quorum=quorum, is_masked=True)
 
 
 def test_a_task_names_the_sites_that_only_validate():
@@ -122,17 +129,44 @@ def test_the_advice_to_add_a_site_includes_recomputing_the_quorum():
 
 def test_a_stall_under_a_fixed_quorum_does_not_advise_exclude_absent():
     sites, _ = describe_federation(SITES, absent_sites="a")
-    plan = Federation(
-        Settings(tasks=TASKS, encoder_quorum=6), dict.fromkeys(SITES, SITE.label_counts)
-    ).plan_round()
-    alert = describe_stall(sites, plan, 0, None)
+    alert = describe_shortage(sites, 6, encoder_quorum=6)
     assert "lower `encoder_quorum`" in alert and "exclude-absent" not in alert
+
+
+@pytest.mark.parametrize("upgraded_count", range(6))
+def test_a_stall_during_an_upgrade_names_the_count_that_ends_it(upgraded_count):
+    sites, _ = describe_federation(dict.fromkeys("abcdefghi", SITE))
+    sites = [*sites[:upgraded_count], *(replace(site, outcome="outdated") for site in sites[upgraded_count:])]
+    alert = describe_shortage(sites, 5)
+    if upgraded_count == 5:
+        assert alert is None
+    else:
+        assert "continues once 5 sites" in alert and f"must install mtfed {RELEASE}" in alert
+
+
+def test_a_stall_below_the_key_holders_does_not_advise_a_lower_quorum():
+    alert = describe_shortage(describe_federation(SITES, absent_sites="abcd")[0], 2)
+    assert "needs 3 key holders" in alert and "continues once 3 sites" in alert and "quorum" not in alert
+
+
+def test_a_revoked_site_is_not_said_to_rejoin_by_itself():
+    _, task = describe_federation(SITES | {"a": replace(SITE, is_revoked=True)}, absent_sites="abc")
+    assert [site.site_id for site in task.missing_sites if site.reason == "revoked"] == ["a"]
+    assert "A revoked site needs a new invitation" in task.advice and "each rejoins" not in task.advice
+
+
+@pytest.mark.parametrize(("delivered_sites", "advises_lower_minimum"), [("abcde", False), ("abcdef", True)])
+def test_a_lower_minimum_is_advised_only_if_every_site_has_delivered(delivered_sites, advises_lower_minimum):
+    changes = {"is_stale": True, "is_below_minimum": True, "withheld_sites": tuple(delivered_sites)}
+    _, task = describe_federation(SITES, head_changes=changes)
+    assert ("minimum_subject_count" in task.advice) == advises_lower_minimum
+    assert ("lacks the updates of f," in task.advice) != advises_lower_minimum
 
 
 def test_a_stall_says_that_running_sites_decline():
     sites, _ = describe_federation(SITES)
     sites = [replace(site, outcome="declined", decline_reason=DeclineReason.TRAINING_ERROR) for site in sites]
-    assert "Running sites decline (training_error)" in describe_missing_key_holders(sites)
+    assert "Running sites decline (training_error)" in describe_shortage(sites, 3)
 
 
 def test_sites_that_have_not_accepted_a_restore_are_not_said_to_rejoin_by_themselves():
@@ -144,7 +178,7 @@ def test_sites_that_have_not_accepted_a_restore_are_not_said_to_rejoin_by_themse
         "rare", federation.settings, federation.manifest, sites, SITES, quorum=4, changed_at=None, now=NOW
     ).advice
     assert "mtfed site accept-epoch" in advice and "by itself" not in advice
-    assert "mtfed site accept-epoch" in describe_stall(sites, federation.plan_round(), 0, None)
+    assert "mtfed site accept-epoch" in describe_shortage(sites, 3)
 
 
 def test_the_alerts_of_tasks_with_a_colon_in_their_names_count_separately():

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.base import format_json
+from mtfed.protocol.endpoint import RELEASE, RELEASE_NUMBERS
 from mtfed.protocol.errors import RefusalReason, RequestError
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.activity import read_activity
@@ -29,7 +31,7 @@ from tests.site.federation import get_site_status, wait_for_installation, wait_u
 
 RELEASED_COMMIT = "63de519"
 RELEASE_0_3_1_COMMIT = "974f262"
-RELEASE_0_4_1_COMMIT = "c692e9f"
+RELEASE_0_4_3_COMMIT = "5e7e6b94"
 
 
 class ReleasedBuild:
@@ -110,13 +112,16 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
             assert (status.refusal_reason, status.last_round_number) == (RefusalReason.OUTDATED_PLAN, 3)
             assert "beta" not in status.current_round.awaited_sites
             output = await released.run_command("site", "status", "--state-directory", "beta")
-            assert "Problem: this site's mtfed is too old" in output
+            assert "Problem: this mtfed has protocol version '1'" in output and f"mtfed {RELEASE}" in output
             async with run_in_background(run_site(alpha.directory)):
                 await wait_for_installation(alpha, 2)
+                output = await run_command("status", "--admin-directory", tmp_path / "cluster" / "admin")
+                assert re.search(rf"alpha .* {'.'.join(map(str, RELEASE_NUMBERS))} ", output)
+                assert re.search(r"beta +outdated .* 0\.4\.3 or earlier", output)
 
         (tmp_path / "gamma.invitation.json").write_bytes(format_json(await admin.invite_site("gamma")))
-        assert "too old" in await released.enroll_site("gamma", exit_status=1)
-        assert (await get_site_status(admin, "gamma")).decline_reason == "outdated_release"
+        assert f"mtfed {RELEASE}" in await released.enroll_site("gamma", exit_status=1)
+        assert (await get_site_status(admin, "gamma")).state == "invited"
 
         async with run_in_background(run_site(beta.directory)):
             await admin.apply_settings(replace(status.settings, pace="continuous", last_version=3))
@@ -148,10 +153,10 @@ async def enroll_site(site_id, state_directory):
 
 async def test_a_site_that_is_newer_than_its_replicas_is_told_so(tmp_path, port, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    released = await initialize_release(tmp_path, port, RELEASE_0_4_1_COMMIT)
+    released = await initialize_release(tmp_path, port, RELEASE_0_4_3_COMMIT)
     async with run_released_replica(released, "cluster/replica-1"):
         await released.run_command("admin", "invite", "alpha")
-        with pytest.raises(RequestError, match="newer than the coordinator's"):
+        with pytest.raises(RequestError, match="client has protocol version '2', and the coordinator has 1"):
             await enroll_site("alpha", "alpha")
 
 

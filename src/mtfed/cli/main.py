@@ -23,7 +23,7 @@ from mtfed.cli import (
     versions,
 )
 from mtfed.cli.output import print_error
-from mtfed.protocol.endpoint import PROTOCOL_VERSION
+from mtfed.protocol.endpoint import PROTOCOL_VERSION, RELEASE
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 
 _TRAINING_LIBRARIES = ("polars", "pyarrow", "torch")
@@ -53,9 +53,7 @@ app.command("recalibrate")(model.recalibrate_export)
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
-
-        print(f"mtfed {version('mtfed')} (protocol {PROTOCOL_VERSION})")
+        print(f"mtfed {RELEASE} (protocol {PROTOCOL_VERSION})")
         raise typer.Exit
 
 

@@ -44,14 +44,17 @@ def show_status(
     print_line(f"{status.name}: version {status.latest.version}, epoch {status.epoch}", style="bold")
     print_line(_describe_activity(status))
     if status.cycle is not None:
-        print_line(_describe_cycle(status.cycle))
+        print_line(_describe_cycle(status.cycle, status.latest.stale_tasks, len(status.tasks)))
     if status.has_pending_migration:
         print_line("A change of the model is pending. It is committed before the next round.")
     _print_tasks(status)
     _print_replicas(status)
-    outcome_counts = Counter(_get_site_outcome(site) for site in status.sites)
+    outcome_counts = Counter(site.condition for site in status.sites)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common())
     print_line(f"Sites: {summary or 'none; invite one with `mtfed admin invite`'}")
+    if release_counts := Counter(site.release for site in status.sites if site.release):
+        summary = ", ".join(f"{count} on {release}" for release, count in release_counts.most_common())
+        print_line(f"Releases: {summary}")
     sites = list(status.sites)
     if not shows_all_sites and len(sites) > _MAXIMUM_DEFAULT_SITE_COUNT:
         sites = [site for site in sites if site.state == "enrolled" and not site.is_contributing]
@@ -87,13 +90,18 @@ def _describe_activity(status: ClusterStatus) -> str:
     return "Waiting for the next round."
 
 
-def _describe_cycle(cycle: CycleStatus) -> str:
+def _describe_cycle(cycle: CycleStatus, stale_tasks: Sequence[str], task_count: int) -> str:
     origin = f"started on version {cycle.base_version}, because {_CYCLE_REASONS[cycle.reason]}."
     if cycle.state == "training":
         description = f"Training: the cycle {origin}"
     elif cycle.state == "incomplete":
         description = (
             f"Incomplete: the encoder missed rounds, and rounds now only validate. The last cycle {origin}"
+        )
+    elif stale_tasks:
+        description = (
+            f"{len(stale_tasks)} of {task_count} heads are stale, and rounds only validate. "
+            f"The last cycle {origin}"
         )
     else:
         description = f"Converged: rounds only validate. The last cycle {origin}"
@@ -167,10 +175,6 @@ def _print_replicas(status: ClusterStatus) -> None:
     print_table(["Replica", "URL", "State", "Version", "Free disk", "Certificate"], rows)
 
 
-def _get_site_outcome(site: SiteStatus) -> str:
-    return site.outcome if site.state == "enrolled" else site.state
-
-
 def _format_last_seen(site: SiteStatus) -> str | None:
     if site.seconds_since_seen is None:
         return None
@@ -181,8 +185,9 @@ def _print_sites(sites: Sequence[SiteStatus]) -> None:
     rows = [
         [
             site.site_id,
-            _get_site_outcome(site) + (f" ({site.decline_reason})" if site.decline_reason else ""),
+            site.condition + (f" ({site.decline_reason})" if site.decline_reason else ""),
             _format_last_seen(site),
+            site.release,
             site.installed_version,
             None if (rate := site.uplink_kilobits_per_second) is None else f"{rate / 1000:.2f} Mbit/s",
             ", ".join(
@@ -194,4 +199,4 @@ def _print_sites(sites: Sequence[SiteStatus]) -> None:
         ]
         for site in sites
     ]
-    print_table(["Site", "Outcome", "Last seen", "Version", "Uplink", "Tasks"], rows)
+    print_table(["Site", "Outcome", "Last seen", "Release", "Version", "Uplink", "Tasks"], rows)

@@ -111,6 +111,13 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     is_suspended: bool = False
     is_scaled_down: bool = False
     """As in its latest update."""
+    release: str | None = None
+    """That of its mtfed. None if no replica has a record of the site running."""
+
+    @property
+    def condition(self) -> str:
+        """The `outcome` of an enrolled site, and otherwise its `state`."""
+        return self.outcome if self.state == "enrolled" else self.state
 
     @property
     def is_available(self) -> bool:

@@ -27,8 +27,6 @@ from mtfed.protocol.endpoint import (
     ResponseT,
 )
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
-from mtfed.protocol.evolution import decode_response
-from mtfed.protocol.release_mismatch import correct_release_refusal
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 MAXIMUM_RESPONSE_SIZE = 64 * 1024**2
@@ -54,7 +52,7 @@ async def call_endpoint(
     async with _send_request(session, url, encode(request), headers, timeout_seconds) as response:
         body = await _read_body(response, maximum_size, timeout_seconds)
         try:
-            return decode_response(body, endpoint.response_type)
+            return decode(body, endpoint.response_type)
         except FormatError as error:
             # Malformed bytes were damaged in transit, and another content type is a proxy's own reply.
             if response.content_type != CONTENT_TYPE or not isinstance(error.__cause__, ValidationError):
@@ -178,7 +176,7 @@ async def _raise_refusal(url: str, response: aiohttp.ClientResponse, timeout_sec
         raise aiohttp.ClientResponseError(
             response.request_info, (), status=response.status, message="the reply is not from a replica"
         ) from None
-    error = RequestError(refusal.code, correct_release_refusal(refusal.message))
+    error = RequestError(refusal.code, refusal.message)
     if refusal.code.is_transient:
         raise UnavailableError(f"{url}: {refusal.message}") from error
     raise error

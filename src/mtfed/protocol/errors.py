@@ -80,11 +80,6 @@ class ErrorCode(enum.StrEnum):
     RATE_LIMITED = "rate_limited"
     UNAVAILABLE = "unavailable"
 
-    @classmethod
-    def _missing_(cls, value: object) -> "ErrorCode":
-        """Read a code of a later release as a permanent refusal, whose message names the cause."""
-        return cls.BAD_REQUEST
-
     @property
     def http_status(self) -> int:
         return _HTTP_STATUSES.get(self, 409)
@@ -132,12 +127,6 @@ class RefusalReason(enum.StrEnum):
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
     OUTDATED_PLAN = "outdated_plan"
-    UNKNOWN = "unknown"
-    """Stands for any reason that a later release has added."""
-
-    @classmethod
-    def _missing_(cls, value: object) -> "RefusalReason":
-        return cls.UNKNOWN
 
 
 class RoundRefusedError(MtfedError):

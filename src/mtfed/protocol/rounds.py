@@ -18,7 +18,6 @@ from mtfed.protocol.base import (
 )
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, UnavailableError
-from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
@@ -57,8 +56,6 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
 
     format_version: Literal[10] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
-    required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
-    """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
     epoch: PositiveCount
     round_number: PositiveCount
     base_version: Count
@@ -102,14 +99,14 @@ class OutdatedPlanError(UnavailableError):
     """The round's plan is lost, or of an earlier release. The leader refuses it, and opens another."""
 
 
-class _PlanHeader(Struct, frozen=True, kw_only=True):
+class _PlanHeader(Struct, frozen=True, kw_only=True, forbid_unknown_fields=False):
     format_version: int
     round_number: int
 
 
 def decode_plan(data: bytes) -> RoundPlan:
     """Return the stored plan `data`, or raise `OutdatedPlanError`."""
-    if (header := decode_response(data, _PlanHeader)).format_version < PLAN_VERSION:
+    if (header := decode(data, _PlanHeader)).format_version < PLAN_VERSION:
         raise OutdatedPlanError(
             f"round {header.round_number} has a plan of version {header.format_version}, "
             f"but this release aggregates only version {PLAN_VERSION}"

@@ -14,7 +14,6 @@ from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount,
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.evolution import CapabilityBits
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms, NoiseScope
@@ -104,14 +103,19 @@ class Miscalibration(enum.StrEnum):
 MiscalibratedTasks = Annotated[dict[Name, Miscalibration], Meta(max_length=256)]
 
 
-class Caller(Struct, frozen=True, kw_only=True):
+class CallerIdentity(Struct, frozen=True, kw_only=True, forbid_unknown_fields=False):
+    """The fields of `Caller` that every protocol version keeps, so that a refused site can be named."""
+
     site_id: Name
-    known_version: KnownVersion | None
-    """The highest version that the site holds."""
-    capabilities: CapabilityBits = 0
-    """What the site's release can do. Release 0.1.0 announces nothing."""
     instance_id: InstanceId = 0
     """Drawn at random by each `mtfed site run`, and 0 in other commands."""
+    release: tuple[Count, Count, Count] | None = None
+    """The major, minor and patch numbers of the site's mtfed. None at protocol version 1."""
+
+
+class Caller(CallerIdentity, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    known_version: KnownVersion | None
+    """The highest version that the site holds."""
     failure_reason: DeclineReason | None = None
     """Set while a condition keeps the site out of every round."""
     uptime_seconds: Count | None = None

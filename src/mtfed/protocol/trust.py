@@ -33,7 +33,7 @@ class RetiredKey(Struct, frozen=True, kw_only=True):
 
 
 class TrustRecord(Struct, frozen=True, kw_only=True):
-    """The credentials in force after one rotation. Every field is signed, so a new one needs a capability."""
+    """The credentials in force after one rotation. Every field is signed."""
 
     format_version: Literal[1] = 1
     generation: PositiveCount

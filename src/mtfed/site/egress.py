@@ -21,9 +21,8 @@ from cryptography import x509
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, decode, encode, hash_file
 from mtfed.protocol.client import call_endpoint, download_file
-from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
+from mtfed.protocol.endpoint import RELEASE_NUMBERS, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError
-from mtfed.protocol.evolution import SUPPORTED_CAPABILITIES
 from mtfed.protocol.proxy import Proxy, select_proxy
 from mtfed.protocol.signing import create_request_statement, create_update_statement
 from mtfed.protocol.site_api import Artifact, Caller, DeclineReason, KnownVersion
@@ -214,7 +213,7 @@ class Egress:
         caller = Caller(
             site_id=self.identity.site_id,
             known_version=self.known_version,
-            capabilities=SUPPORTED_CAPABILITIES,
+            release=RELEASE_NUMBERS,
             instance_id=self.instance_id,
             failure_reason=self.failure_reason,
             uptime_seconds=int(time.monotonic() - self._start_time),

@@ -11,10 +11,10 @@ from mtfed.coordinator.api.token_bucket import TokenBucket
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import Digest, decode, hash_bytes
+from mtfed.protocol.base import Digest, T, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.signing import create_request_statement, verify_signature
-from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, Caller
+from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, Caller, CallerIdentity
 from mtfed.storage.records import SiteRecord
 
 REQUESTS_PER_SECOND = 200.0
@@ -57,8 +57,8 @@ def require_current_token(
     return [wrap_route(route) for route in routes]
 
 
-def parse_caller(request: web.Request) -> Caller:
-    return decode(_decode_header(request, CALLER_HEADER), Caller)
+def parse_caller(request: web.Request, caller_type: type[T]) -> T:
+    return decode(_decode_header(request, CALLER_HEADER), caller_type)
 
 
 def _decode_header(request: web.Request, name: str) -> bytes:
@@ -93,7 +93,7 @@ class SiteAuthenticator:
         signature = _decode_header(request, SIGNATURE_HEADER)
         verify_signature(public_key, signature=signature, statement=statement, subject="the request")
 
-    async def authenticate_request(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
+    async def authenticate_request(self, request: web.Request, caller: CallerIdentity, body: bytes) -> bytes:
         """Return the registered key that signed `request`."""
         try:
             public_key = self._verify_site(request, caller, body)
@@ -131,7 +131,7 @@ class SiteAuthenticator:
                 f"version is {latest.version} ({latest.manifest_hash})",
             )
 
-    def _verify_site(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
+    def _verify_site(self, request: web.Request, caller: CallerIdentity, body: bytes) -> bytes:
         public_key = self.get_site(caller.site_id).public_key
         if public_key is None:
             message = f"site {caller.site_id} is not enrolled"

@@ -116,7 +116,6 @@ class Polling:
         if record.state is not RoundState.OPEN or record.round_number <= handled_round:
             return None
         plan = await self._history.get_plan(record)
-        self._monitor.check_capabilities(site, plan.required_capabilities)
         is_pending = site.site_id in plan.members and site.site_id not in self._view.receipts
         return plan if is_pending and record is self._view.round else None
 

@@ -16,8 +16,10 @@ from mtfed.protocol.base import Struct, decode, encode
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.endpoint import (
     CONTENT_TYPE,
+    OLDEST_ADMIN_VERSION,
     PROTOCOL_HEADER,
     PROTOCOL_VERSION,
+    RELEASE,
     Endpoint,
     ErrorResponse,
     RequestT,
@@ -131,12 +133,18 @@ async def read_request(
     return decode(body, endpoint.request_type)
 
 
+def has_protocol_version(request: web.Request) -> bool:
+    oldest = OLDEST_ADMIN_VERSION if request.path.startswith("/v1/admin/") else PROTOCOL_VERSION
+    return request.headers.get(PROTOCOL_HEADER, "") in map(str, range(oldest, PROTOCOL_VERSION + 1))
+
+
 def check_protocol_version(request: web.Request) -> None:
-    version = request.headers.get(PROTOCOL_HEADER, "")
-    if version != str(PROTOCOL_VERSION):
+    if not has_protocol_version(request):
         raise RequestError(
             ErrorCode.PROTOCOL_MISMATCH,
-            f"the client has protocol version {version[:16]!a}, and the coordinator has {PROTOCOL_VERSION}",
+            f"this mtfed has protocol version {request.headers.get(PROTOCOL_HEADER, '')[:16]!a}, and the "
+            f"coordinator has {PROTOCOL_VERSION}. Install the coordinator's release, mtfed {RELEASE}, and "
+            "restart it; a site keeps its identity and state",
         )
 
 

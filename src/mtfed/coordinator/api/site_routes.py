@@ -1,5 +1,6 @@
 """The handlers of `mtfed.protocol.site_api`."""
 
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -24,11 +25,10 @@ from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode, hash_bytes
+from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
-from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
-from mtfed.protocol.evolution import BASELINE_CAPABILITIES
+from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.signing import create_enrollment_statement
 from mtfed.protocol.site_api import Phase
@@ -93,10 +93,22 @@ class SiteRoutes:
         return web.post(endpoint.path, handle_request)
 
     async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
+        if not serving.has_protocol_version(request):
+            await self._record_protocol_mismatch(request)
         serving.check_protocol_version(request)
         self._health.require_ready()
         require_availability(self._replicator.blobs, self._peers, self._monitor)
-        return parse_caller(request), await serving.read_body(request)
+        return parse_caller(request, site_api.Caller), await serving.read_body(request)
+
+    async def _record_protocol_mismatch(self, request: web.Request) -> None:
+        """Let the status name the caller and its release, if it is an enrolled site."""
+        with contextlib.suppress(MtfedError):
+            self._health.require_ready()
+            identity = parse_caller(request, site_api.CallerIdentity)
+            await self._authenticator.authenticate_request(
+                request, identity, await serving.read_body(request)
+            )
+            self._monitor.record_protocol_mismatch(identity)
 
     async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
         caller, body = await self._read_request(request)
@@ -104,7 +116,6 @@ class SiteRoutes:
         with self._monitor.overload_detector.track_request(time.monotonic()):
             public_key = await self._authenticator.authenticate_request(request, caller, body)
             site = AuthenticatedSite(caller, public_key, request.protocol)
-            self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)
             if request.path not in _PATHS_OF_ANY_EPOCH:
                 await self._authenticator.check_known_version(caller)
         return site, body
@@ -123,10 +134,6 @@ class SiteRoutes:
         enrollment = decode(body, site_api.EnrollRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
         site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
-        await self._view.synchronize_revision()
-        invited = self._view.sites.get(caller.site_id)
-        if invited and hash_bytes(enrollment.token) in (invited.unused_token_hash, invited.used_token_hash):
-            self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)  # Before the invitation is used up.
         await registry.enroll_site(self._view, caller.site_id, enrollment)
         return serving.create_response(await self._get_federation(site, Empty()))
 

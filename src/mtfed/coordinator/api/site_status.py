@@ -1,12 +1,13 @@
 """Each site's outcome, and the alerts that concern sites. Pure functions."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from mtfed.aggregation.planning import select_label_counts
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
+from mtfed.protocol.endpoint import RELEASE
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
@@ -18,6 +19,15 @@ from mtfed.storage.records import SiteRecord
 _DUPLICATE_ALERT_SECONDS = 3600.0
 """The alert outlasts the second process, which may have run only briefly."""
 _STALLING_REFUSAL_COUNT = 2
+_UNSTATED_RELEASE = "0.4.3 or earlier"
+_RECOVERIES = {
+    "absent": "An absent site rejoins by itself once it runs.",
+    "stalled": "A stalled site needs a restart.",
+    "outdated": f"An outdated site must install mtfed {RELEASE}.",
+    "revoked": "A revoked site needs a new invitation.",
+    "suspended": "A suspended site needs a repair and a new invitation.",
+}
+"""By `SiteStatus.condition`."""
 _WITHHOLDING_CAUSE = (
     "because too few sites trained the encoder for its sum to hide each of them. Sites are absent, or have "
     "no task that meets its quorum and its class minimum"
@@ -94,6 +104,7 @@ def list_site_statuses(
             seconds_since_seen=max(0.0, context.now - process.seen_at) if process else None,
             installed_version=process.installed_version if process else None,
             last_update_round=update_round or None,
+            release=(".".join(map(str, process.release or ())) or _UNSTATED_RELEASE) if process else None,
         )
 
     return tuple(get_status(site_id, site) for site_id, site in sorted(sites.items()))
@@ -108,55 +119,54 @@ def _select_process(processes: Sequence[ProcessRecord], now: float) -> ProcessRe
     )
 
 
-def describe_stall(
+def describe_site_shortage(
     sites: Sequence[SiteStatus],
-    plan: RoundPlan | None,
-    refused_round_count: int,
-    refusal_reason: RefusalReason | None,
+    member_ids: Container[str],
+    settings: Settings,
+    *,
+    encoder_quorum: int,
+    is_masked: bool,
 ) -> str | None:
-    """Return an alert if the round of `plan`, or another one with the same members, cannot be committed."""
-    if plan is not None:
-        missing = [site for site in sites if site.site_id in plan.members and not site.is_available]
-        if (count := len(plan.members) - len(missing)) < plan.quorums.encoder:
-            remedy = "To continue without them, run `mtfed admin exclude-absent`"
-            if plan.settings.encoder_quorum is not None:
-                remedy = (
-                    "To continue with fewer, lower `encoder_quorum` in federation.toml and apply the file"
-                )
-            return (
-                f"training is stalled: {count} of {len(plan.members)} sites take part, but the encoder "
-                f"quorum is {plan.quorums.encoder}. {_describe_missing_sites(missing)}{remedy}"
-            )
-    if refused_round_count >= _STALLING_REFUSAL_COUNT:
-        return f"training is stalled: the last {refused_round_count} rounds were refused ({refusal_reason})"
-    return None
-
-
-def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
-    """Return an alert if too few members take part for a masked round to open."""
-    missing = [site for site in sites if site.label_counts and not site.is_available]
-    count = sum(bool(site.label_counts) for site in sites) - len(missing)
-    if count >= KEY_HOLDER_COUNT:
+    """Return an alert if too few of a round's members take part for it to open and to be committed."""
+    members = [site for site in sites if site.site_id in member_ids]
+    missing = [site for site in members if not site.is_available]
+    count, minimum_count = len(members) - len(missing), KEY_HOLDER_COUNT if is_masked else 1
+    if count >= max(encoder_quorum, minimum_count):
         return None
-    return (
-        f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
-        f"holders. {_describe_missing_sites(missing)}"
-        f"Training continues once {KEY_HOLDER_COUNT} sites that have a task take part"
-    )
+    requirement = f"a masked round needs {minimum_count} key holders"
+    remedy = f"Training continues once {max(encoder_quorum, minimum_count)} sites that have a task take part"
+    if encoder_quorum >= minimum_count:
+        requirement = f"the encoder quorum is {encoder_quorum}"
+    if encoder_quorum > minimum_count:
+        action = "run `mtfed admin exclude-absent`"
+        if settings.encoder_quorum is not None:
+            action = "lower `encoder_quorum` in federation.toml and apply the file"
+        remedy += f". To continue with as few as {minimum_count}, {action}"
+    sentences = [
+        f"training is stalled: {count} of {len(members)} sites take part, but {requirement}.",
+        f"Missing: {format_names([site.site_id for site in missing])}." if missing else "",
+        *list_recoveries(missing),
+        remedy,
+    ]
+    return " ".join(filter(None, sentences))
 
 
-def describe_declines(sites: Sequence[SiteStatus]) -> str | None:
-    """Return the remedy for those of `sites` that decline, which do not rejoin until its cause is removed."""
-    reasons = sorted({str(site.decline_reason) for site in sites if site.outcome == "declined"})
-    remedies = ["check their logs and the settings"] * (reasons != [DeclineReason.EPOCH_NOT_ACCEPTED])
-    if DeclineReason.EPOCH_NOT_ACCEPTED in reasons:
-        remedies.insert(0, "after a restore, have each run `mtfed site accept-epoch`")
-    return f"Running sites decline ({', '.join(reasons)}); {', and '.join(remedies)}." if reasons else None
+def describe_refusals(refused_round_count: int, reason: RefusalReason | None) -> str | None:
+    if refused_round_count < _STALLING_REFUSAL_COUNT:
+        return None
+    return f"training is stalled: the last {refused_round_count} rounds were refused ({reason})"
 
 
-def _describe_missing_sites(sites: Sequence[SiteStatus]) -> str:
-    text = f"Missing: {format_names([site.site_id for site in sites])}. " if sites else ""
-    return f"{text}{declines} " if (declines := describe_declines(sites)) else text
+def list_recoveries(sites: Sequence[SiteStatus]) -> list[str]:
+    """Return a sentence for each condition that keeps one of `sites` out, which says what ends it."""
+    conditions = {site.condition for site in sites}
+    sentences = [sentence for condition, sentence in _RECOVERIES.items() if condition in conditions]
+    if reasons := sorted({str(site.decline_reason) for site in sites if site.condition == "declined"}):
+        remedies = ["check their logs and the settings"] * (reasons != [DeclineReason.EPOCH_NOT_ACCEPTED])
+        if DeclineReason.EPOCH_NOT_ACCEPTED in reasons:
+            remedies.insert(0, "after a restore, have each run `mtfed site accept-epoch`")
+        sentences.append(f"Running sites decline ({', '.join(reasons)}); {', and '.join(remedies)}.")
+    return sentences
 
 
 def list_encoder_alerts(manifest: Manifest) -> list[str]:

@@ -10,8 +10,8 @@ from typing import NoReturn
 
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import (
-    describe_missing_key_holders,
-    describe_stall,
+    describe_refusals,
+    describe_site_shortage,
     list_encoder_alerts,
     list_site_alerts,
     list_site_statuses,
@@ -74,7 +74,7 @@ class StatusReporter:
         refused_round_count, refusal_reason = await self._history.describe_refusals(record)
         context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
         settings = view.settings
-        _, is_masked = view.select_members()
+        members, is_masked = view.select_members()
         sites = self._describe_sites(record, manifest, plan)
         quorums = view.compute_next_quorums()
         unchecked_sites = list_unchecked_sites(view.sites, settings)
@@ -99,9 +99,16 @@ class StatusReporter:
             current_round = self._get_round_status(record, plan, context)
         stall = None
         if not context.is_recovering and (current_round is not None or seconds_to_next_round is not None):
-            if is_masked and record.quorums is not None:
-                stall = describe_missing_key_holders(sites)
-            stall = stall or describe_stall(sites, plan, refused_round_count, refusal_reason)
+            if record.quorums is not None:
+                current_plan = plan if current_round else None
+                stall = describe_site_shortage(
+                    sites,
+                    current_plan.members if current_plan else members,
+                    settings.settings,
+                    encoder_quorum=(current_plan.quorums if current_plan else quorums).encoder,
+                    is_masked=is_masked,
+                )
+            stall = stall or describe_refusals(refused_round_count, refusal_reason)
         for replica in replicas:
             if replica.is_leader and replica.has_round_failure:
                 stall = f"training is stalled: the leader {replica.address.name} cannot advance the round"

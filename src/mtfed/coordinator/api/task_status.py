@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
-from mtfed.coordinator.api.site_status import describe_declines
+from mtfed.coordinator.api.site_status import list_recoveries
 from mtfed.learning.returns import TaskReturn
 from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
@@ -54,6 +54,9 @@ def describe_task(
             *filter(None, (_find_missing_member(site, head, manifest, now) for site in members)),
         ]
         missing_sites.sort(key=lambda site: site.since or 0.0, reverse=True)
+    missing_ids = {site.site_id for site in missing_sites}
+    # The verdict on the class minimum covers only the sites that the latest version has.
+    omitted_ids = [site.site_id for site in members if site.site_id not in head.withheld_sites]
     advice = None
     if unchecked_sites and len(members) < quorum:
         advice = (
@@ -63,14 +66,22 @@ def describe_task(
         )
     elif len(members) < quorum and any(site.state != "invited" for site in sites):
         advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
+        absent_sites = [
+            site for site in sites if site.site_id in missing_ids and site.condition not in _REMEDIES
+        ]
+        advice = " ".join([advice, *list_recoveries(absent_sites)])
     elif absent_count and (lacks_quorum or head.is_below_minimum):
         shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"
-        declines = describe_declines(members)
+        recoveries = list_recoveries([site for site in sites if site.site_id in missing_ids])
+        count = len(members) - absent_count
+        advice = f"Only {count} of its {len(members)} sites take part, and {shortage}."
+        advice = " ".join([advice, "Contact the missing sites.", *recoveries])
+    elif head.is_below_minimum and omitted_ids and not manifest.is_migration:
         advice = (
-            f"Only {len(members) - absent_count} of its {len(members)} sites take part, and {shortage}. "
-            f"Contact the missing sites{f'. {declines}' if declines else '; each rejoins by itself.'}"
+            f"Version {manifest.version} lacks the updates of {format_names(omitted_ids)}, and the others "
+            "have too few subjects in one class. If those sites keep missing rounds, raise `round_seconds`."
         )
-    elif head.is_below_minimum:
+    elif head.is_below_minimum and not omitted_ids:
         advice = (
             "Without the site that has the most, its sites have too few subjects in one class. To train it, "
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
@@ -159,7 +170,7 @@ def _describe_remedies(
     remedies = [addition]
     remedies += sorted({_REMEDIES[site.reason] for site in missing_sites if site.reason in _REMEDIES})
     if any(site.reason.endswith(_EXCLUDED) for site in missing_sites):
-        remedies.insert(0, "contact the excluded sites, each of which rejoins by itself")
+        remedies.insert(0, "contact the excluded sites")
     if not member_count:
         return f"No site can train it now. To train it, {', or '.join(remedies)}."
     if settings.tasks[task].quorum is None and member_count >= MINIMUM_HEAD_QUORUM:

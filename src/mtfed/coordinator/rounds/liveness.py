@@ -98,6 +98,7 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """The newest request was sent at least this long before `seen_at`."""
     envelope_progress: tuple[int, int] = (0, 0)
     """The last round in which the process was a key holder, and the full batches that it has received."""
+    release: tuple[int, int, int] | None = None
 
     @property
     def sent_at(self) -> float:
@@ -195,6 +196,7 @@ class LivenessTable:
             is_disconnected=False,
             phase=phase,
             failure_reason=caller.failure_reason,
+            release=caller.release,
             installed_version=installed_version,
             catch_up_round=context.round_number if is_catching_up else previous.catch_up_round,
             uplink_kilobits_per_second=rate,

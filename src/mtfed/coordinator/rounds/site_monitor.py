@@ -1,7 +1,6 @@
 """Feeding the `LivenessTable` from the sites' connections and the peers."""
 
 import asyncio
-import importlib.metadata
 import math
 import secrets
 import time
@@ -10,7 +9,7 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from aiohttp import web
-from msgspec.structs import replace
+from msgspec.structs import asdict
 
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
@@ -24,10 +23,16 @@ from mtfed.coordinator.rounds.overload import OverloadDetector
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
-from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
-from mtfed.protocol.evolution import list_missing_capabilities
+from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.site_api import MAXIMUM_WAIT_SECONDS, Caller, DeclineReason, Phase, PollRequest
+from mtfed.protocol.site_api import (
+    MAXIMUM_WAIT_SECONDS,
+    Caller,
+    CallerIdentity,
+    DeclineReason,
+    Phase,
+    PollRequest,
+)
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
@@ -40,7 +45,6 @@ _SILENT_PEER_SECONDS = 1.0
 _SYNCHRONIZATION_LIFETIME_SECONDS = 5.0
 _MAXIMUM_RECONNECTION_SECONDS = 60.0
 """A site's longest wait for a poll, its longest timeout and its longest backoff."""
-_RELEASE = importlib.metadata.version("mtfed")
 
 
 class LivenessReport(Struct, frozen=True, kw_only=True):
@@ -252,18 +256,9 @@ class SiteMonitor:
                 if count == _SILENT_CHECK_COUNT:
                     self.table.record_silence(site_id, instance_id)
 
-    def check_capabilities(self, site: AuthenticatedSite, required: int) -> None:
-        """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
-        if required & ~site.caller.capabilities:
-            caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
-            self.table.record_request(caller, Phase.CONNECTING, self.get_context())
-            missing = list_missing_capabilities(required=required, announced=caller.capabilities)
-            # `correct_release_refusal` of later releases parses this message.
-            raise RequestError(
-                ErrorCode.PROTOCOL_MISMATCH,
-                f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
-                f"it to mtfed {_RELEASE} or later and restart it; it keeps its identity and state",
-            )
+    def record_protocol_mismatch(self, identity: CallerIdentity) -> None:
+        caller = Caller(**asdict(identity), known_version=None, failure_reason=DeclineReason.OUTDATED_RELEASE)
+        self.table.record_request(caller, Phase.CONNECTING, self.get_context())
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
         self._merge_processes(report.sender, report.processes)

@@ -147,8 +147,6 @@ def _explain_refusal(reason: RefusalReason) -> str:
             return "the coordinator was restored from a backup"
         case RefusalReason.OUTDATED_PLAN:
             return "the coordinator was upgraded during it, or lost its plan"
-        case RefusalReason.UNKNOWN:
-            return "of a condition that this release of mtfed does not know"
 
 
 def _is_running(state: SiteState) -> bool:

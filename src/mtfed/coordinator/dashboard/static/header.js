@@ -4,24 +4,32 @@ import { createBadge, createHtml, getElement, updateContent } from "./dom.js";
 import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
 import { hasProblem } from "./sites.js";
 
+/** An ended cycle has converged only for the heads that are not stale. */
+function describeProgress({ cycle, latest, tasks }) {
+  if (cycle?.state !== "converged") return ["Training", "good"];
+  if (latest.stale_tasks.length === 0) return ["Converged", "good"];
+  const states = Object.values(tasks).map((task) => task.state);
+  return [`${states.filter((state) => state === "converged").length} of ${states.length} heads converged`, "warning"];
+}
+
 /** Return the federation's state, its tone, and the reason why no round is open. */
 export function describeActivity(status) {
   const { settings, sites, latest } = status;
   const siteCount = sites.filter((site) => Object.keys(site.label_counts).length).length;
   const schedule = `A round opens at least every ${formatCountdown(settings.round_seconds)}.`;
-  const activity = status.cycle?.state === "converged" ? "Converged" : "Training";
+  const activity = describeProgress(status);
   if (status.is_stalled) return ["Stalled", "critical", schedule];
   if (status.is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
   if (status.current_round?.is_extended) return ["Waiting for a quorum", "warning", ""];
   if (status.cycle?.state === "incomplete") return ["Incomplete", "warning", "Too few sites can train the encoder."];
-  if (status.current_round) return [activity, "good", ""];
+  if (status.current_round) return [...activity, ""];
   if (latest.version >= (settings.last_version ?? Infinity)) {
     return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
   }
   if (siteCount < status.required_site_count) {
     return ["Waiting for sites", "warning", `${siteCount} of ${status.required_site_count} have registered a task.`];
   }
-  return [activity, "good", schedule];
+  return [...activity, schedule];
 }
 
 function createStateBadges(status) {

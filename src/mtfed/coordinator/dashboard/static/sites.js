@@ -72,6 +72,7 @@ const SITE_COLUMNS = [
     getContent: ({ seconds_since_seen: seconds }) => (seconds === null ? null : formatAge(seconds)),
     getSortKey: (site) => site.seconds_since_seen,
   },
+  { heading: "Release", getContent: (site) => site.release, getSortKey: (site) => site.release },
   {
     heading: "Last round",
     className: "number",
@@ -96,7 +97,7 @@ export function renderSites({ sites }) {
   );
   const query = getElement("site-filter").value.trim().toLowerCase();
   const isMatch = (site) =>
-    [site.site_id, getOutcome(site), describeDetails(site), ...listTasks(site)].some((text) =>
+    [site.site_id, getOutcome(site), describeDetails(site), site.release ?? "", ...listTasks(site)].some((text) =>
       text.toLowerCase().includes(query),
     );
   const emptyText = sites.length ? "No site matches." : "No site yet. Run `mtfed admin invite`.";
