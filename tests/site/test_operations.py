@@ -14,7 +14,7 @@ from mtfed.admin.restore import restore_cluster
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
-from mtfed.protocol.endpoint import PROTOCOL_HEADER
+from mtfed.protocol.endpoint import PROTOCOL_HEADER, PROTOCOL_VERSION
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest
 from mtfed.site.activity import read_activity
@@ -133,7 +133,7 @@ async def test_another_protocol_version_is_refused_with_both_values(start_federa
     federation.start_site(site)
     blocking_error = await wait_until(lambda: read_activity(site).blocking_error)
     (result,) = await list_failed_checks(site)
-    assert "77" in blocking_error and "1" in blocking_error
+    assert "77" in blocking_error and f"the coordinator has {PROTOCOL_VERSION}" in blocking_error
     assert (result.name, result.detail) == ("versions", blocking_error) and federation.list_pieces() == []
 
 
