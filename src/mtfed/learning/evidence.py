@@ -12,6 +12,7 @@ from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.protocol.learning import CrossValidation, TaskState
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import TaskStatistics, compute_noise_scale, flatten_statistics
 
 FOLD_COUNT = 4
@@ -112,6 +113,6 @@ def _extrapolate_evidence(
 
 def _measure_training_evidence(plan: RoundPlan, task: str, state: TaskState) -> float:
     signal = state.signal or 0.0
-    if plan.settings.tasks[task].type == "binary":
+    if not create_task_type(plan.settings.tasks[task]).is_continuous:
         return get_directive(plan).event_counts[task] * signal
     return plan.total_label_counts[task] * signal / (1 + signal)

@@ -29,8 +29,9 @@ from mtfed.learning.linear_algebra import (
 from mtfed.learning.saturation import compute_excess_drift, compute_excess_scale
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.learning import TaskState
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
     BIAS_INPUT,
     CLIPPED_FACTOR,
@@ -59,10 +60,6 @@ that the head still averages its noise over as many rounds."""
 _TRACE_FRACTION = 0.25
 """Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
 _MEAN_SHRINKAGE = 1.5
-_MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
-"""The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
-_BIAS_DRIFT_VARIANCES = {"binary": 0.03, "regression": 0.003}
-"""The expected square of the change of a head's mean output in one round, at a head rate of 1."""
 _HALF_GAIN_ABSENT_FRACTION = 0.03
 """With this fraction of the subjects absent, a bias keeps half of its gain beyond the head's rate."""
 _OMITTED_ERROR_VARIANCE = 0.005
@@ -93,21 +90,6 @@ class FreshHead:
     state: TaskState
     squared_error: float
     lending_tasks: tuple[str, ...]
-
-
-def get_units(task: TaskSettings, squared_error: float | None, state: TaskState) -> tuple[float, float]:
-    """Return the divisors of a row's error and of its curvature, which bring a subject's term to about 1.
-
-    The rows of a long stay all err in one direction in a regression task. Clipping that subject's term
-    would bias the head toward short stays, so the divisors grow with the row ratio. They grow further with
-    the state's `unit_factor`, which `_adapt_unit_factor` takes from the subjects that are still clipped.
-    """
-    factor = state.unit_factor or 1.0
-    if task.type == "binary":
-        return factor, 0.5 * factor
-    root = math.sqrt(max(state.row_ratio, 1))
-    factor *= root * math.sqrt(root)
-    return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
 
 
 def get_excess_limit(squared_error: float | None) -> float:
@@ -197,13 +179,14 @@ def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: Task
     A binary error is at most 1, so only a subject with several rows can exceed the bound.
     """
     settings, noise_scale = plan.settings.tasks[task], compute_noise_scale(terms)
-    if settings.type == "binary" and task in plan.budget_only_tasks:
+    is_continuous = create_task_type(settings).is_continuous
+    if not is_continuous and task in plan.budget_only_tasks:
         noise_scale = max(_BUDGET_NOISE_FRACTION * noise_scale, NOISE_SCALE)
     target = _CLIPPED_NOISE_RATIO * noise_scale
     excess = float(terms["clipped_sum"])
-    change = math.sqrt(math.sqrt((max(excess, 0) if settings.type == "binary" else abs(excess)) / target))
+    change = math.sqrt(math.sqrt((abs(excess) if is_continuous else max(excess, 0)) / target))
     factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
-    limit = min(state.row_ratio, _MAXIMUM_UNIT_FACTOR) if settings.type == "binary" else _MAXIMUM_UNIT_FACTOR
+    limit = _MAXIMUM_UNIT_FACTOR if is_continuous else min(state.row_ratio, _MAXIMUM_UNIT_FACTOR)
     return max(min(factor, limit), 1.0)
 
 
@@ -247,7 +230,7 @@ def _update_head(
         head = _move_head(plan, task, head.astype(np.float64), step, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
-        if settings.type == "regression":
+        if create_task_type(settings).is_continuous:
             signal /= get_state(plan).squared_errors.get(task, 1)
         signal = signal if state.signal is UNSET else (state.signal + signal) / 2
         state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
@@ -274,7 +257,7 @@ def _move_head(
     settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
     change = compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
     change[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
-    if settings.type == "binary":
+    if not create_task_type(settings).is_continuous:
         shrinkage = delivered_fraction * compute_excess_scale(
             head,
             terms,
@@ -298,8 +281,8 @@ def _compute_step(
     """Return a step that keeps the mean output, the outputs' variance, and their covariance with labels."""
     state, size = get_state(plan), len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
-    error_unit, curvature_unit = get_units(
-        plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task)
+    error_unit, curvature_unit = create_task_type(plan.settings.tasks[task]).get_units(
+        state.squared_errors.get(task), state.get_task(task)
     )
     norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
     weights = norm * head[:-1].astype(np.float64)
@@ -333,7 +316,7 @@ def _compute_step(
     remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
     step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
 
-    step = _limit_step(step, weights, _MAXIMUM_STEP_NORMS[plan.settings.tasks[task].type])
+    step = _limit_step(step, weights, create_task_type(plan.settings.tasks[task]).maximum_step_norm)
 
     probed_weights = multiply_arrays(probes, weights)
     output_variance = max(
@@ -351,7 +334,9 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     settings = plan.settings.tasks[task]
     error, noise_variance = _estimate_bias_error(plan, task, terms)
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
-    drift_variance = _BIAS_DRIFT_VARIANCES[settings.type] + max(error * error - 16 * noise_variance, 0)
+    drift_variance = create_task_type(settings).bias_drift_variance + max(
+        error * error - 16 * noise_variance, 0
+    )
     rate = compute_head_rate(settings, get_directive(plan).rate)
     gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
     # An absent site can have most of the positives, so the error may be that of the absence.
@@ -364,10 +349,10 @@ def _estimate_bias_error(plan: RoundPlan, task: str, terms: TaskStatistics) -> t
     """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
     settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
     squared_error, noise_scale = get_state(plan).squared_errors.get(task), compute_noise_scale(terms)
-    error_unit, curvature_unit = get_units(settings, squared_error, state)
+    error_unit, curvature_unit = create_task_type(settings).get_units(squared_error, state)
     curvature = curvature_unit * _get_bias_curvature(terms)
     row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.
-    mean_curvature = 1.0 if settings.type == "regression" else min(squared_error or 0, 0.25)
+    mean_curvature = 1.0 if create_task_type(settings).is_continuous else min(squared_error or 0, 0.25)
     full_curvature = max(row_gain * float(terms["subject_count"]) * mean_curvature, curvature)
     # All parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
     curvature_noise = curvature_unit * noise_scale / BIAS_INPUT
@@ -375,7 +360,7 @@ def _estimate_bias_error(plan: RoundPlan, task: str, terms: TaskStatistics) -> t
     omitted_noise = noise_scale * unit / OMITTED_INPUT
     omitted_weight = _OMITTED_ERROR_VARIANCE / (_OMITTED_ERROR_VARIANCE + omitted_noise * omitted_noise)
     gains = np.array([unit / BIAS_INPUT, omitted_weight * unit / OMITTED_INPUT, 0])
-    if settings.type == "regression":
+    if create_task_type(settings).is_continuous:
         gains[-1] = error_unit * get_excess_limit(squared_error) / CLIPPED_FACTOR / full_curvature
     sums = np.array([terms["head"]["gradient"][-1], terms["head"]["omitted_error"], terms["clipped_sum"]])
     return compute_dot(gains, sums), compute_dot(gains, gains) * noise_scale * noise_scale

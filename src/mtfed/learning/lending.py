@@ -19,6 +19,7 @@ from mtfed.learning.linear_algebra import compute_dot, invert_matrix, multiply_a
 from mtfed.learning.weights import estimate_signal, normalize_weights
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import Doubles
 
 _WEIGHT_VARIANCE = 0.12
@@ -104,7 +105,7 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     )
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
-    dispersion = state.squared_errors.get(task, 1) if tasks[task].type == "regression" else 1
+    dispersion = state.squared_errors.get(task, 1) if create_task_type(tasks[task]).is_continuous else 1
     signal_factor = _compute_signal_factor(layout, plan, base, task, dispersion)
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     variance_factor = min(signal_factor / _compute_design_effect(plan, task, signal_factor), 1)
@@ -136,7 +137,9 @@ def _compute_signal_factor(
     mean_square = compute_dot(weights, weights) / len(weights)
     weight_factor = _MINIMUM_WEIGHT_FRACTION * mean_square / dispersion / _WEIGHT_VARIANCE
     signal = estimate_signal(state.get_task(task), get_directive(plan).event_counts[task])
-    if (result := state.get_task(task).cross_validation) and plan.settings.tasks[task].type == "binary":
+    if (result := state.get_task(task).cross_validation) and not create_task_type(
+        plan.settings.tasks[task]
+    ).is_continuous:
         confirmed_signal = result.minimum_evidence / get_directive(plan).event_counts[task]
         signal = max(signal, min(_CROSS_VALIDATED_SIGNAL_GAIN * confirmed_signal, 1))
     return max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR)
@@ -148,7 +151,7 @@ def _compute_cross_validation_factor(plan: RoundPlan, task: str) -> float:
     if result is UNSET or cycle is None:
         return 1.0
     factor = 1.0
-    if plan.settings.tasks[task].type == "binary":
+    if not create_task_type(plan.settings.tasks[task]).is_continuous:
         factor = max(
             result.episode_count * min(result.minimum_evidence / get_directive(plan).event_counts[task], 1), 1
         )
@@ -165,7 +168,7 @@ def _compute_design_effect(plan: RoundPlan, task: str, signal_factor: float) -> 
     direction, and in a small federation a few long stays can account for all of a weak signal.
     """
     state = get_state(plan).get_task(task)
-    if plan.settings.tasks[task].type == "binary":
+    if not create_task_type(plan.settings.tasks[task]).is_continuous:
         return state.unit_factor or 1.0
     row_ratio, size = max(state.row_ratio, 1), get_directive(plan).event_counts[task] / _LONG_STAY_EVENT_COUNT
     long_stay_share = max(1 - signal_factor, 0) / (1 + size * size * size * size)

@@ -22,6 +22,7 @@ from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettin
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation
+from mtfed.tasks import create_task_type
 
 REFERENCE_EVENT_COUNT = 15_000
 """With fewer events in all tasks together, a cycle is shorter and the weight decay is stronger."""
@@ -57,8 +58,6 @@ _CODES_PER_EVENT_RANGE = (0.02, 0.08)
 """The input decay rises from 0 to its full strength over this range of the further codes per event."""
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
-_HEAD_RATE_GAINS = {"binary": 1.0, "regression": 1.5}
-"""A falling rate averages a head's noise over rounds. A regression head lags its encoder sooner."""
 _MAXIMUM_NOISE_FACTOR = 10
 _HASHED_GAIN_EVENT_COUNT = 28_000
 _HASHED_GAIN_RANGE = (0.6, 1.8)
@@ -354,7 +353,7 @@ def compute_whitening_damping(event_count: float) -> float:
 
 def compute_head_rate(task: TaskSettings, rate: float) -> float:
     """Return the fraction of its step that a head takes in a round whose encoder has `rate`."""
-    return min(MINIMUM_HEAD_RATE + _HEAD_RATE_GAINS[task.type] * math.sqrt(rate), 1.0)
+    return min(MINIMUM_HEAD_RATE + create_task_type(task).head_rate_gain * math.sqrt(rate), 1.0)
 
 
 def _compute_data_factor(event_count: float) -> float:

@@ -12,6 +12,7 @@ from msgspec import UNSET
 from mtfed.learning.state import LearnerState
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TaskState
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.tasks import create_task_type
 
 MAXIMUM_LABEL_COUNT = 10**8
 HALF_WEIGHT_EVENT_COUNT = 50
@@ -96,7 +97,7 @@ def estimate_event_counts(
     """
 
     def estimate_event_fraction(task: str) -> float:
-        if tasks[task].type == "regression":
+        if create_task_type(tasks[task]).is_continuous:
             return _BALANCED_SQUARED_ERROR
         return min(squared_errors.get(task, DEFAULT_SQUARED_ERROR), _BALANCED_SQUARED_ERROR)
 
@@ -122,7 +123,9 @@ def estimate_noise_fraction(
 ) -> float:
     """Return the weighted mean of the tasks' unexplained fraction of variance. A binary task counts as 1."""
     fraction = math.fsum(
-        weight if tasks[task].type == "binary" else weight / (1 + (state.get_task(task).signal or 0))
+        weight
+        if not create_task_type(tasks[task]).is_continuous
+        else weight / (1 + (state.get_task(task).signal or 0))
         for task, weight in task_weights.items()
     )
     return min(fraction, 1.0)
@@ -195,7 +198,7 @@ def _compute_weight_limit(
     """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
     half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
     row_gain = compute_row_gain(state.row_ratio)
-    if task.type == "binary":
+    if not create_task_type(task).is_continuous:
         # An outcome that lasts a few hours has more positive subjects than events. One that all rows of a
         # subject share has not, and has widened its unit by the time that its signal is measured.
         row_gain = 1 if state.signal is UNSET else max(row_gain / (state.unit_factor or 1), 1) ** 2
@@ -207,7 +210,9 @@ def _compute_weight_limit(
     limit = max(evidence, _MINIMUM_EVIDENCE) / full_evidence
     if result := state.cross_validation:
         weight = result.episode_count * result.minimum_evidence / _FULL_CROSS_VALIDATED_EVIDENCE
-        factor = min(_SEPARATING_CODE_COUNT / code_count, 1) if task.type == "binary" else 1
+        factor = (
+            min(_SEPARATING_CODE_COUNT / code_count, 1) if not create_task_type(task).is_continuous else 1
+        )
         limit = max(limit, min(weight, factor * _MAXIMUM_CROSS_VALIDATED_WEIGHT))
     return limit
 
