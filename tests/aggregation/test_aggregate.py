@@ -21,6 +21,7 @@ from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.settings import Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size
+from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.directives import replace_directive
 from tests.aggregation.federation import (
@@ -296,7 +297,7 @@ def test_a_round_of_256_tasks_commits():
     federation = Federation(Settings(tasks=tasks), {site_id: dict.fromkeys(tasks, 1) for site_id in "ab"})
     plan = federation.plan_round()
     payloads = federation.create_payloads(plan)
-    assert len(payloads["a"]) <= get_update_size(LAYOUT, plan.code, tasks)
+    assert len(payloads["a"]) <= get_update_size(UpdateCodec.from_plan(LAYOUT, plan), tasks)
     aggregate = federation.commit_payloads(plan, payloads)
     assert parse_model(LAYOUT, serialize_model(aggregate.model)).training_heads.keys() == tasks.keys()
     assert decode(encode(aggregate.manifest), Manifest) == aggregate.manifest

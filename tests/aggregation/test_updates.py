@@ -10,6 +10,7 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size, validate_update
+from mtfed.updates.segments import UpdateCodec
 from tests.aggregation.federation import (
     DEFINITION,
     LARGE_DEFINITION,
@@ -41,7 +42,7 @@ def test_the_size_limit_allows_the_longest_names(definition):
     )
     plan = federation.plan_round()
     payload = federation.create_payload(plan, site_id)
-    assert len(payload) <= get_update_size(definition.layout, plan.code, [task])
+    assert len(payload) <= get_update_size(UpdateCodec.from_plan(definition.layout, plan), [task])
     assert validate_update(definition.layout, plan, site_id=site_id, payload=payload).tasks == (task,)
 
 

@@ -224,7 +224,7 @@ def _plan_masking(
                 length=segment.length,
                 quorum=quorums.encoder if segment.name == ENCODER_SEGMENT else quorums.heads[segment.name],
             )
-            for segment in UpdateCodec(definition.layout, plan.code).list_segments(plan.settings.tasks)
+            for segment in UpdateCodec.from_plan(definition.layout, plan).list_segments(plan.settings.tasks)
         },
     )
 

@@ -49,14 +49,11 @@ def advance_validations(
                 for site_id, counts in plan.noisy_counts.items()
             )
             share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
-            if (
-                summary := create_task_type(settings)
-                .create_task_type(terms)
-                .summarize_validation(
-                    coverage=_count_reported_subjects(terms, subject_counts) / total_count,
-                    is_masked=plan.masking is not None,
-                    noise_ratio=share_count / plan.reporting_site_counts[task],
-                )
+            if summary := create_task_type(settings).summarize_validation(
+                terms,
+                coverage=_count_reported_subjects(terms, subject_counts) / total_count,
+                is_masked=plan.masking is not None,
+                noise_ratio=share_count / plan.reporting_site_counts[task],
             ):
                 state = states.get(task, TaskValidation(summary=summary))
                 states[task] = replace(state, summary=summary, delivered_fraction=delivered_fraction)

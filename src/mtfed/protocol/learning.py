@@ -9,6 +9,8 @@ from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Posi
 from mtfed.protocol.validation import ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
+ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
+"""By task and field: the lengths of the vectors that a round adds to the task's statistics."""
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
 
 
@@ -131,6 +133,7 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
+    extra_fields: ExtraFields = {}
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0

@@ -6,6 +6,7 @@ encoded, masked and summed.
 
 import functools
 import math
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -51,9 +52,16 @@ _CROSS_VALIDATION_NAMES = ("covariance_sum", "variance_sum", "change_sum")
 their sign changes over time. A subject's own term in each is within ±1."""
 
 
-@functools.cache
-def get_statistics_dtype(head_size: int | None) -> np.dtype[np.void]:
-    """Return the record type of a training round or, without `head_size`, of a validation round."""
+def get_statistics_dtype(head_size: int | None, extra_fields: Mapping[str, int] = {}) -> np.dtype[np.void]:
+    """Return the record type of a training round or, without `head_size`, of any other round.
+
+    `extra_fields` has the lengths of the vectors that the learner adds in this round.
+    """
+    return _create_dtype(head_size, tuple(extra_fields.items()))
+
+
+@functools.lru_cache(maxsize=256)
+def _create_dtype(head_size: int | None, extra_fields: tuple[tuple[str, int], ...]) -> np.dtype[np.void]:
     fields: list[Any] = [
         ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, *_CHANGE_NAMES)])
     ]
@@ -75,11 +83,11 @@ def get_statistics_dtype(head_size: int | None) -> np.dtype[np.void]:
             ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
             ("cross_validation", [(name, "<f8") for name in _CROSS_VALIDATION_NAMES]),
         ]
-    return np.dtype(fields)
+    return np.dtype(fields + [(name, "<f8", (length,)) for name, length in extra_fields])
 
 
-def create_statistics(head_size: int | None) -> TaskStatistics:
-    return np.zeros((), get_statistics_dtype(head_size))
+def create_statistics(head_size: int | None, extra_fields: Mapping[str, int] = {}) -> TaskStatistics:
+    return np.zeros((), get_statistics_dtype(head_size, extra_fields))
 
 
 def compute_noise_scale(terms: TaskStatistics) -> float:
@@ -97,8 +105,10 @@ def flatten_statistics(terms: TaskStatistics) -> Doubles:
     return terms.reshape(-1).view(np.float64)
 
 
-def parse_statistics(values: Doubles, head_size: int | None) -> TaskStatistics:
-    return values.view(get_statistics_dtype(head_size)).reshape(())
+def parse_statistics(
+    values: Doubles, head_size: int | None, extra_fields: Mapping[str, int] = {}
+) -> TaskStatistics:
+    return values.view(get_statistics_dtype(head_size, extra_fields)).reshape(())
 
 
 def describe_scalars(terms: TaskStatistics) -> dict[str, object]:

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from mtfed.learning.directive import get_directive
 from mtfed.learning.lifecycle import DEFAULT_LEARNER
 from mtfed.learning.weights import (
     compute_task_shares,
@@ -49,6 +50,9 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
         encoder_noise_variances={task: plan.encoder_noise_variances[task] for task in shares if plan.code},
         capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
+        extra_fields={
+            task: fields for task, fields in get_directive(plan).extra_fields.items() if task in shares
+        },
         shares_validation_noise=plan.masking is not None,
         is_last_round_unread=plan.is_last_round_unread,
     )

@@ -77,7 +77,7 @@ def _iterate_values(
 
 def measure_residues(layout: Layout, assignment: Assignment, result: TrainingResult) -> dict[str, float]:
     """Return `UpdateCodec.measure_segment` for each segment of `result`."""
-    codec = UpdateCodec(layout, assignment.code)
+    codec = UpdateCodec.from_assignment(layout, assignment)
     return {
         spec.name: codec.measure_segment(spec, values)
         for spec, values in _iterate_values(codec, assignment, result)
@@ -88,7 +88,7 @@ def encode_segments(
     layout: Layout, assignment: Assignment, result: TrainingResult, generator: np.random.Generator
 ) -> Segments:
     """Return the residues of `result`, or raise `FormatError` if it has a non-finite value."""
-    codec = UpdateCodec(layout, assignment.code)
+    codec = UpdateCodec.from_assignment(layout, assignment)
     return {
         spec.name: codec.encode_segment(spec, values, generator)
         for spec, values in _iterate_values(codec, assignment, result)
@@ -183,14 +183,14 @@ def pack_update(
 
 def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
     """Return read-only views of the update's residues, or raise `FormatError`."""
-    specs = UpdateCodec(layout, plan.code).list_segments(update.tasks)
+    specs = UpdateCodec.from_plan(layout, plan).list_segments(update.tasks)
     return {spec.name: spec.parse_residues(update.segments.get(spec.name, b"")) for spec in specs}
 
 
-def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
+def get_update_size(codec: UpdateCodec, tasks: Iterable[str]) -> int:
     """Return a size that an update with `tasks` never exceeds."""
-    specs = UpdateCodec(layout, code).list_segments(tasks)
-    return sum(spec.size + _OVERHEAD_SIZE for spec in specs) + 9 * len(layout.tensors)
+    specs = codec.list_segments(tasks)
+    return sum(spec.size + _OVERHEAD_SIZE for spec in specs) + 9 * len(codec.layout.tensors)
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:

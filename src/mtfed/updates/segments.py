@@ -4,7 +4,7 @@ Each segment is encoded and decoded by itself, so one can be sent while the othe
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -25,12 +25,14 @@ from mtfed.codec.residues import (
     rotate_values,
 )
 from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.learning import ExtraFields
 from mtfed.protocol.masking import ENCODER_SEGMENT
-from mtfed.protocol.rounds import UplinkCode
-from mtfed.tasks.statistics import get_statistics_dtype
+from mtfed.protocol.rounds import Assignment, RoundPlan, UplinkCode
+from mtfed.tasks.statistics import TaskStatistics, create_statistics, flatten_statistics
 from mtfed.updates.limits import RANGE_FACTOR
 
 Segments = dict[str, Residues]
@@ -68,7 +70,7 @@ class SegmentSpec:
 class UpdateCodec:
     """One round's code. The modular sum of `encode_segment` results decodes to the sum of their values.
 
-        codec = UpdateCodec(layout, assignment.code)
+        codec = UpdateCodec.from_assignment(layout, assignment)
         residues = codec.encode_segment(codec.get_segment(task), flatten_statistics(terms), generator)
 
     A task's values are its flattened statistics. The encoder's are its weighted coefficients, divided by
@@ -77,11 +79,28 @@ class UpdateCodec:
 
     layout: Layout
     code: UplinkCode | None
+    extra_fields: ExtraFields = field(default_factory=dict)
+
+    @classmethod
+    def from_plan(cls, layout: Layout, plan: RoundPlan) -> "UpdateCodec":
+        return cls(layout, plan.code, get_directive(plan).extra_fields)
+
+    @classmethod
+    def from_assignment(cls, layout: Layout, assignment: Assignment) -> "UpdateCodec":
+        return cls(layout, assignment.code, assignment.directive.extra_fields)
 
     @property
     def head_size(self) -> int | None:
         """None if the round trains no head."""
         return None if self.code is None else self.layout.head_size
+
+    def create_statistics(self, task: str) -> TaskStatistics:
+        return create_statistics(self.head_size, self.extra_fields.get(task, {}))
+
+    def decode_statistics(self, task: str, total: Residues) -> TaskStatistics:
+        statistics = self.create_statistics(task)
+        flatten_statistics(statistics)[:] = self.decode_sum(self.get_segment(task), total)
+        return statistics
 
     def list_segments(self, tasks: Iterable[str]) -> list[SegmentSpec]:
         """Return the segments of an update that has `tasks`, the encoder's first."""
@@ -89,7 +108,7 @@ class UpdateCodec:
 
     def get_segment(self, name: str) -> SegmentSpec:
         if name != ENCODER_SEGMENT:
-            count = get_statistics_dtype(self.head_size).itemsize // FIXED_POINT_TYPE.itemsize
+            count = self.create_statistics(name).nbytes // FIXED_POINT_TYPE.itemsize
             return SegmentSpec(name, FIXED_POINT_TYPE, count, count + count % 2 + CHECKSUM_LENGTH)
         if self.code is None:
             return SegmentSpec(name, np.dtype("<u1"), 0, CHECKSUM_LENGTH)

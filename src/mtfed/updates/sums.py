@@ -19,7 +19,7 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
-from mtfed.tasks.statistics import TaskStatistics, parse_statistics
+from mtfed.tasks.statistics import TaskStatistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import parse_segments
 from mtfed.updates.limits import RANGE_FACTOR, compute_exponent_limit
@@ -35,7 +35,7 @@ class UpdateSum:
     def __init__(self, layout: Layout, plan: RoundPlan) -> None:
         self.plan = plan
         self._layout = layout
-        self._codec = UpdateCodec(layout, plan.code)
+        self._codec = UpdateCodec.from_plan(layout, plan)
         self._segments: Segments = {
             spec.name: np.zeros(spec.length, spec.dtype)
             for spec in self._codec.list_segments(plan.settings.tasks)
@@ -120,8 +120,7 @@ class UpdateSum:
         self._verify_checksum(task, residues)
         if not is_within_bound(residues[:-CHECKSUM_LENGTH], self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
-        values = self._codec.decode_sum(self._codec.get_segment(task), residues)
-        return parse_statistics(values, self._codec.head_size)
+        return self._codec.decode_statistics(task, residues)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:

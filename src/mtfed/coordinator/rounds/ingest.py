@@ -32,6 +32,7 @@ from mtfed.storage.files import discard_temporary_file, read_range, write_range
 from mtfed.storage.records import ROUND_KEY, RoundState
 from mtfed.updates.assignments import get_member
 from mtfed.updates.encoding import get_update_size, validate_update
+from mtfed.updates.segments import UpdateCodec
 
 _RECEIPT_WAIT_SECONDS = 2.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""
@@ -134,7 +135,9 @@ class Ingest:
         return self._view.receipts
 
     def _get_maximum_size(self, definition: Definition, plan: RoundPlan, site_id: str) -> int:
-        return get_update_size(definition.layout, plan.code, get_member(plan, site_id).label_counts)
+        return get_update_size(
+            UpdateCodec.from_plan(definition.layout, plan), get_member(plan, site_id).label_counts
+        )
 
     def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> _Validator:
         return lambda payload: validate_update(definition.layout, plan, site_id=site_id, payload=payload)

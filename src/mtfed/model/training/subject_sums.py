@@ -1,6 +1,6 @@
 """Sums over subjects in which each subject's term is bounded, and the noise that covers one subject.
 
-A new sum is a `SumFunction` in `trainer.SUM_FUNCTIONS`, and a field of `mtfed.tasks.statistics`. The trainer
+A new sum is a `SumFunction` in `trainer.SUM_FUNCTIONS`, and one of the round's `extra_fields`. The trainer
 bounds it and adds its noise, with or without a privacy budget.
 """
 

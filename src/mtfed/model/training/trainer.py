@@ -89,7 +89,10 @@ class LocalTrainer:
             minimum_subject_count=self._minimum_subject_count,
             reports_metrics=self._reports_metrics,
             has_budget=self._budget is not None,
-            statistics={name: create_statistics(head_size) for name in inputs.directive.loss_weights},
+            statistics={
+                name: create_statistics(head_size, inputs.directive.extra_fields.get(name, {}))
+                for name in inputs.directive.loss_weights
+            },
         )
 
 

@@ -171,7 +171,7 @@ class _EmulatedSite:
         """Draw the residues directly, because encoding a delta would take the CPU that the cluster needs."""
         generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
         layout, code = self._definition.layout, assignment.code
-        specs = UpdateCodec(layout, code).list_segments(assignment.task_shares)
+        specs = UpdateCodec.from_assignment(layout, assignment).list_segments(assignment.task_shares)
         segments = {spec.name: np.zeros(spec.length - CHECKSUM_LENGTH, spec.dtype) for spec in specs}
         encoder = segments[ENCODER_SEGMENT]
         segments[ENCODER_SEGMENT] = generator.integers(-1, 2, len(encoder), np.int8).astype(encoder.dtype)

@@ -27,6 +27,7 @@ from mtfed.site.state import SiteState, StateFile, read_recomputable_file
 from mtfed.site.versions.store import VersionStore
 from mtfed.tasks.statistics import describe_scalars
 from mtfed.updates.encoding import TrainingResult, get_update_size
+from mtfed.updates.segments import UpdateCodec
 
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
@@ -116,7 +117,7 @@ class Participation:
         loaded = self._store.loaded
         assert loaded is not None
         layout = self._store.definition.apply_specification(loaded.model.specification).layout
-        update_size = get_update_size(layout, assignment.code, assignment.task_shares)
+        update_size = get_update_size(UpdateCodec.from_assignment(layout, assignment), assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
         baselines = stored.select_baselines(assignment.base_model_hash)
         if await self._needs_new_release(assignment):
