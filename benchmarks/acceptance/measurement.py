@@ -34,7 +34,9 @@ def measure_head(task: TaskSettings, outputs: np.ndarray, labels: np.ndarray) ->
         refitted = LogisticRegression(C=100).fit(column, targets).predict_proba(column)[:, 1]
     else:
         refitted = Ridge(1e-3).fit(column, targets).predict(column)
-    skill, refitted_skill = (1 - np.mean((values - targets) ** 2) / targets.var() for values in (means, refitted))
+    skill, refitted_skill = (
+        1 - np.mean((values - targets) ** 2) / targets.var() for values in (means, refitted)
+    )
     return {
         "skill": float(skill),
         "score": float(roc_auc_score(targets, outputs) if task.type == "binary" else skill),
@@ -47,9 +49,12 @@ def run_cycle(federation: InProcessFederation, *, absent_fraction: float) -> int
     generator = np.random.default_rng([federation.definition.seed, federation.manifest.version])
     has_trained = False
     for round_count in range(_MAXIMUM_ROUND_COUNT):
-        absent_sites = {site_id for site_id in federation.label_counts if generator.random() < absent_fraction}
+        absent_sites = {
+            site_id for site_id in federation.label_counts if generator.random() < absent_fraction
+        }
         with contextlib.suppress(RoundRefusedError):
-            has_ended = federation.run_round(absent_sites=absent_sites).learning_state.cycle.has_ended
+            federation.run_round(absent_sites=absent_sites)
+            has_ended = federation.state.cycle.has_ended
             if has_ended and has_trained:
                 return round_count
             has_trained |= not has_ended
@@ -72,7 +77,7 @@ def measure_federation(cohort: Cohort, *, absent_fraction: float) -> dict[str, H
 
 
 def measure_linear_models(cohort: Cohort, *, includes_validation: bool) -> dict[str, HeadResult]:
-    """Fit each task to the pooled rows of a random configuration, with the penalty that is best in the test."""
+    """Fit each task to the pooled rows of a random configuration, at the best penalty for the test set."""
     parts = [site.training for site in cohort.sites.values()]
     parts += [site.validation for site in cohort.sites.values() if includes_validation]
     inputs, test_inputs, results = _select_inputs(parts), _select_inputs([cohort.test]), {}

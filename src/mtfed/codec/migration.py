@@ -15,14 +15,17 @@ from numpy.typing import NDArray
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector
 from mtfed.codec.heads import split_head
+from mtfed.codec.linear_paths import BIAS_INDEX, FILTER_COUNT, WEIGHT_INDEXES, create_path
 from mtfed.codec.snapshot import create_initial_model
 from mtfed.protocol.base import Buffer, Count, Finite, PositiveCount, Struct
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
-MIGRATION_PREAMBLE = b"MTFG\x02"
+MIGRATION_PREAMBLE = b"MTFG\x03"
+_VERSION_2_PREAMBLE = b"MTFG\x02"
+"""Its header has no `code_runs`."""
 _VERSION_1_PREAMBLE = b"MTFG\x01"
-"""Its header has no `removed_outputs`."""
+"""Nor has this one's `removed_outputs`."""
 
 Indexes = tuple[NDArray[np.intp], ...]
 
@@ -59,6 +62,8 @@ class Migration(Struct, frozen=True, kw_only=True):
     removed_outputs: tuple[Finite, ...] | UnsetType = UNSET
     """The mean of each output of the encoder that `head_runs` omits. The biases take over their terms.
     It is unset in format version 1, whose header must encode to its stored bytes."""
+    code_runs: tuple[IndexRun, ...] | UnsetType = UNSET
+    """The codes that keep their weights in the linear paths."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -70,7 +75,7 @@ def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> byt
 def parse_migration(step: Buffer) -> tuple[Migration, Reader]:
     """Return the header of `step` and a reader of its values, or raise `FormatError`."""
     reader = Reader(step, "migration")
-    reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_1_PREAMBLE)
+    reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_2_PREAMBLE, _VERSION_1_PREAMBLE)
     return reader.read_header(Migration), reader
 
 
@@ -105,6 +110,18 @@ def migrate_heads(migration: Migration, heads: Mapping[str, Vector]) -> dict[str
                 bias = split_head(head).bias
                 bias[index] = float(bias[index]) + _sum_removed_terms(migration, source_row)
     return migrated_heads
+
+
+def migrate_paths(migration: Migration, paths: Mapping[str, Vector]) -> dict[str, Vector]:
+    """Return the predicting row of each path, for the new codes. The paths are removed with the heads."""
+    migrated_paths = {}
+    for task, source in paths.items() if migration.head_runs else ():
+        path = migrated_paths[task] = create_path(1, len(migration.specification.features))
+        path[0, BIAS_INDEX:] = source[0, BIAS_INDEX:]
+        if migration.code_runs:
+            weights = (values[0, WEIGHT_INDEXES].reshape(-1, FILTER_COUNT) for values in (source, path))
+            _copy_entries((migration.code_runs, (IndexRun(0, 0, FILTER_COUNT),)), *weights)
+    return migrated_paths
 
 
 def _sum_removed_terms(migration: Migration, head: Vector) -> float:

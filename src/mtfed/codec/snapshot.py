@@ -11,7 +11,8 @@ from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector
 from mtfed.codec.hash_stream import read_hash_stream
 from mtfed.codec.heads import OutputCounts, get_head_shape, list_output_counts, read_heads
-from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct
+from mtfed.codec.linear_paths import encode_paths, read_paths
+from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, hash_bytes
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
@@ -20,6 +21,8 @@ _VERSION_1_PREAMBLE = b"MTFM\x01"
 """A model without training state has this version."""
 _MIGRATED_PREAMBLE = b"MTFM\x03"
 """The specification follows it, and the training state is optional."""
+_PATHS_PREAMBLE = b"MTFM\x04"
+"""The linear paths follow it, and then the snapshot of the model without them."""
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,8 @@ class Model:
     """
     specification: ModelSpecification | None = None
     """None until the first migration."""
+    linear_paths: Mapping[str, Vector] = field(default_factory=dict)
+    """See `mtfed.codec.linear_paths`. A path belongs to its task's head, and changes only with it."""
     training_encoder_cache: dict[Layout, Vector] = field(
         default_factory=dict, init=False, repr=False, compare=False
     )
@@ -87,6 +92,9 @@ def create_initial_model(layout: Layout, seed: int) -> Model:
 
 def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
     """Yield the bytes of `serialize_model(model)` without copying the parameters."""
+    if model.linear_paths:
+        yield _PATHS_PREAMBLE
+        yield from encode_paths(model.linear_paths)
     has_training_state = bool(model.training_heads or model.pending_change)
     if model.specification is None:
         yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
@@ -153,9 +161,24 @@ def hash_model(model: Model) -> Digest:
     return hasher.hexdigest()
 
 
+def hash_head(layout: Layout, model: Model, task: str) -> Digest:
+    """Return the hash of the parameters that only `task` predicts with."""
+    path = model.linear_paths[task].tobytes() if task in model.linear_paths else b""
+    return hash_bytes(get_head(layout, model, task).tobytes() + path)
+
+
 def parse_model(initial_layout: Layout, data: Buffer) -> Model:
     """Parse a snapshot into arrays that do not refer to `data`, or raise `FormatError`."""
     reader = Reader(data, "snapshot")
+    if data[: len(_PATHS_PREAMBLE)] != _PATHS_PREAMBLE:
+        return _read_model(initial_layout, reader)
+    reader.read_preamble(_PATHS_PREAMBLE)
+    if not (paths := read_paths(reader)) or not all(map(len, paths.values())):
+        raise FormatError("the snapshot has no linear path, or one without rows")
+    return replace(_read_model(initial_layout, reader), linear_paths=paths)
+
+
+def _read_model(initial_layout: Layout, reader: Reader) -> Model:
     version = reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE, _MIGRATED_PREAMBLE)
     specification = reader.read_header(ModelSpecification) if version == 3 else None
     layout = initial_layout if specification is None else specification.layout

@@ -4,6 +4,7 @@ It replaces the fresh heads and the parent's pending change, which it applies to
 A step that changes the model specification has the format of `codec.migration`.
 """
 
+import dataclasses
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -15,6 +16,7 @@ from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite, convert_vector
 from mtfed.codec.heads import OutputCounts, encode_heads, list_output_counts, read_heads
 from mtfed.codec.kernels import sum_squares
+from mtfed.codec.linear_paths import encode_paths, read_paths
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
     Migration,
@@ -22,6 +24,7 @@ from mtfed.codec.migration import (
     copy_mapped_entries,
     migrate_encoder,
     migrate_heads,
+    migrate_paths,
     parse_migration,
 )
 from mtfed.codec.residues import decode_rotated, encode_rotated
@@ -32,6 +35,8 @@ from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
+_AMENDED_STEP_PREAMBLE = b"MTFS\x05"
+"""It has heads and linear paths, which replace those that result from the step after them."""
 _HEAD_STEP_PREAMBLE = b"MTFS\x04"
 """It has one vector for each task, and no pending change."""
 _PREAMBLE = b"MTFS\x03"
@@ -110,6 +115,19 @@ def encode_head_step(layout: Layout, heads: Mapping[str, Vector]) -> bytes:
     return b"".join([_HEAD_STEP_PREAMBLE, encode_header(header), *vectors])
 
 
+def amend_step(
+    layout: Layout, step: bytes, *, heads: Mapping[str, Vector], linear_paths: Mapping[str, Vector]
+) -> bytes:
+    """Encode `step`, followed by the replacement of `heads` and `linear_paths`. The training heads stay."""
+    if not heads and not linear_paths:
+        return step
+    header = _StepHeader(tasks=tuple(sorted(heads)), output_counts=list_output_counts(heads))
+    vectors = encode_heads(heads, layout.head_size, header.output_counts)
+    return b"".join(
+        [_AMENDED_STEP_PREAMBLE, encode_header(header), *vectors, *encode_paths(linear_paths), step]
+    )
+
+
 def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
     """Return the version that follows `parent`. A head that is absent from `step` is shared with `parent`.
 
@@ -123,6 +141,24 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         )
     if step[:4] == MIGRATION_PREAMBLE[:4]:
         return _apply_migration(layout, parent, step)
+    reader = Reader(step, "step")
+    if step[: len(_AMENDED_STEP_PREAMBLE)] != _AMENDED_STEP_PREAMBLE:
+        return _apply_plain_step(layout, parent, step, thread_count)
+    reader.read_preamble(_AMENDED_STEP_PREAMBLE)
+    header = reader.read_header(_StepHeader)
+    heads, paths = (
+        read_heads(reader, header.tasks, layout.head_size, header.output_counts),
+        read_paths(reader),
+    )
+    model = _apply_plain_step(layout, parent, reader.read_remainder(), thread_count)
+    return dataclasses.replace(
+        model,
+        heads={**model.heads, **heads},
+        linear_paths={task: path for task, path in {**model.linear_paths, **paths}.items() if len(path)},
+    )
+
+
+def _apply_plain_step(layout: Layout, parent: Model, step: Buffer, thread_count: int) -> Model:
     if step == UNCHANGED_STEP:
         return parent
     reader = Reader(step, "step")
@@ -143,6 +179,7 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         training_heads={**parent.training_heads, **training_heads},
         pending_change=bytes(reader.read_remainder()),
         specification=parent.specification,
+        linear_paths=parent.linear_paths,
     )
 
 
@@ -156,6 +193,7 @@ def _apply_head_step(layout: Layout, parent: Model, reader: Reader) -> Model:
         heads={**parent.heads, **heads},
         training_heads={**parent.training_heads, **heads},
         specification=parent.specification,
+        linear_paths=parent.linear_paths,
     )
 
 
@@ -169,6 +207,7 @@ def _apply_migration(layout: Layout, parent: Model, step: Buffer) -> Model:
         training_heads=migrate_heads(migration, parent.training_heads),
         pending_change=_migrate_pending_change(migration, parent.pending_change),
         specification=migration.specification,
+        linear_paths=migrate_paths(migration, parent.linear_paths),
     )
 
 

@@ -12,6 +12,7 @@ from torch.utils.dlpack import from_dlpack
 from mtfed.codec import Model, Vector, get_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
+from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
@@ -70,12 +71,16 @@ def compute_outputs(
     """Return logits or standardized values, `[row_count, task_count]`, for `rows` (default: all)."""
     if rows is None:
         rows = np.arange(len(features))
-    heads = torch.from_numpy(stack_heads(encoder.layout, model, task_names)).to(encoder.device)
-    outputs = np.empty((len(rows), len(heads)), dtype=np.float32)
-    stop = 0
-    for embeddings in iterate_embeddings(encoder, model, features, rows):
-        start, stop = stop, stop + len(embeddings)
-        outputs[start:stop] = torch.addmm(heads[:, -1], embeddings, heads[:, :-1].T).cpu().numpy()
+    names, stop = list(task_names), 0
+    heads = torch.from_numpy(stack_heads(encoder.layout, model, names)).to(encoder.device)
+    path_indexes = [index for index, name in enumerate(names) if name in model.linear_paths]
+    paths = torch.tensor(np.array([model.linear_paths[names[index]][0] for index in path_indexes]))
+    outputs = np.zeros((len(rows), len(heads)), dtype=np.float32)
+    for batch in iterate_batches(encoder, model, features, rows):
+        start, stop = stop, stop + len(batch)
+        if path_indexes:  # A custom encoder can write to its input, so it comes last.
+            outputs[start:stop, path_indexes] = compute_path_outputs(filter_features(batch).cpu(), paths)
+        outputs[start:stop] += torch.addmm(heads[:, -1], encoder.embed(batch), heads[:, :-1].T).cpu().numpy()
         report_progress("Scoring rows", stop, len(rows))
     return outputs
 
@@ -83,15 +88,21 @@ def compute_outputs(
 def iterate_embeddings(
     encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
 ) -> Iterator[torch.Tensor]:
-    """Yield the embeddings of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
+    """Yield the embeddings of `rows` in batches."""
+    return map(encoder.embed, iterate_batches(encoder, model, features, rows))
+
+
+def iterate_batches(
+    encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
+) -> Iterator[torch.Tensor]:
+    """Yield the features of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind_parameters` does not write.
     with (
         limit_threads(encoder.layout),
         encoder.bind_parameters(from_dlpack(model.encoder).to(encoder.device)),
     ):
         for start in range(0, len(rows), INFERENCE_BATCH_SIZE):
-            batch_rows = rows[start : start + INFERENCE_BATCH_SIZE]
-            yield encoder.embed(gather_features(features, batch_rows, encoder.device))
+            yield gather_features(features, rows[start : start + INFERENCE_BATCH_SIZE], encoder.device)
 
 
 def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vector:

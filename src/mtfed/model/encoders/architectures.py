@@ -37,7 +37,7 @@ def _weigh_bins(*weights: float) -> dict[int, float]:
     return dict(enumerate(weights, BIN_VALUES.start))
 
 
-_FILTERS: _Filters = (
+FIXED_FILTERS: _Filters = (
     {MEAN: 0.25, LAST: 0.1, MINIMUM: 0.05, MAXIMUM: 0.05} | _weigh_bins(0.45, 0.35, 0.45, 0.25),  # Level.
     {LAST: 0.7, MEAN: -0.7},  # Latest change.
     _weigh_bins(-0.2, -0.8, 0.4, 0.45),  # Trend.
@@ -53,6 +53,13 @@ _VERSION_1_FILTERS: _Filters = (
     {LOG_COUNT: 1.0},
     {RECENCY: 0.5},
 )
+
+
+def create_filter_matrix(filters: _Filters) -> Tensor:
+    """Return `[CHANNEL_COUNT, len(filters)]`."""
+    return torch.tensor(
+        [[weights.get(channel, 0.0) for weights in filters] for channel in range(CHANNEL_COUNT)]
+    )
 
 
 class EncoderControls:
@@ -100,9 +107,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""
         # Not a buffer: it is part of the code, not of a federation's definition.
-        self._fixed_filter = torch.tensor(
-            [[weights.get(channel, 0.0) for weights in filters] for channel in range(CHANNEL_COUNT)]
-        )
+        self._fixed_filter = create_filter_matrix(filters)
         add_filter = partial(self._add_tensor, step_scale=_FILTER_STEP_SCALE)
         self.filter_weight = add_filter("filter_weight", (CHANNEL_COUNT, len(filters)))
         self.filter_expansion = add_filter(
@@ -168,7 +173,7 @@ class SmallEncoder(BuiltinEncoder):
 
     def __init__(self, code_count: int, *, active_code_count: float = math.inf) -> None:
         super().__init__(
-            code_count, width=EMBEDDING_SIZE, filters=_FILTERS, active_code_count=active_code_count
+            code_count, width=EMBEDDING_SIZE, filters=FIXED_FILTERS, active_code_count=active_code_count
         )
         self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
         self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
@@ -199,7 +204,7 @@ class WideEncoder(BuiltinEncoder):
 
     def __init__(self, code_count: int, *, gate_count: int = _WIDE_GATE_COUNT) -> None:
         super().__init__(
-            code_count, width=_WIDE_WIDTH, filters=_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
+            code_count, width=_WIDE_WIDTH, filters=FIXED_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
         )
         self.gated_expansion = self._add_tensor(
             "gated_expansion",

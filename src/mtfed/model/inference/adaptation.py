@@ -18,7 +18,7 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import iterate_embeddings
+from mtfed.model.evaluation import compute_outputs, iterate_embeddings
 from mtfed.model.inference.export import Export, shift_head
 from mtfed.model.inference.recalibration import select_labelled_rows, select_trained_heads
 from mtfed.model.losses import TaskLoss, create_task_loss
@@ -75,6 +75,11 @@ def adapt_export(
         labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
         head = torch.tensor(model.heads[name], dtype=torch.float64)
         outputs = embeddings @ head[:-1] + head[-1]
+        if name in model.linear_paths:
+            parts = (
+                compute_outputs(encoder, model, [name], part.features, rows=rows) for part, rows in selections
+            )
+            outputs = torch.from_numpy(np.concatenate(list(parts), dtype=np.float64)[:, 0])
         task_loss = create_task_loss(export.manifest.settings.tasks[name])
         change = fit_head_change(
             task_loss,

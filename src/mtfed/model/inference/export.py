@@ -2,7 +2,7 @@
 
 | File | Content |
 |---|---|
-| `model.safetensors` | `encoder.<name>` for each tensor, `heads.<task>.weight` and `heads.<task>.bias` |
+| `model.safetensors` | `encoder.<name>`, and `heads.<task>.weight`, `.bias` and any `.linear_path` |
 | `training_state.bin` | From format 2: what the model hash covers besides those tensors |
 | `export.json` | `ExportSummary`: the version, and each task's type, label scaling and stale mark |
 | `manifest.json` | The version's manifest |
@@ -84,7 +84,8 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2, 3, 4] = 1
-    """2 if the export has training state or follows a migration, and 4 if a hospital has changed it."""
+    """2 if the export has training state or follows a migration, and 4 if it has a linear path or a
+    hospital has changed it."""
     federation: str
     version: Count
     model_hash: Digest
@@ -200,6 +201,8 @@ def write_export(output_directory: Path, export: Export) -> None:
     for task, head in model.heads.items():
         tensors[f"heads.{task}.weight"] = torch.tensor(head[None, :-1])
         tensors[f"heads.{task}.bias"] = torch.tensor(head[-1:])
+    for task, path in model.linear_paths.items():
+        tensors[f"heads.{task}.linear_path"] = torch.tensor(path)
     documents = {_DEFINITION_FILE_NAME: format_json(definition), _MANIFEST_FILE_NAME: format_json(manifest)}
     if model.training_heads or model.pending_change:
         documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
@@ -207,7 +210,7 @@ def write_export(output_directory: Path, export: Export) -> None:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
     is_extended = documents.keys() & _OPTIONAL_FILE_NAMES or model.specification
     summary = ExportSummary(
-        format_version=4 if export.recalibrations else 2 if is_extended else 1,
+        format_version=4 if export.recalibrations or model.linear_paths else 2 if is_extended else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=export.model_hash,
@@ -308,7 +311,12 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
     except safetensors.SafetensorError as error:
         raise FormatError(f"{path} is not a valid safetensors file: {error}") from error
     specification = definition.get_specification() if manifest.specification_version else None
-    model = Model(encoder, heads, specification=specification)
+    linear_paths = {
+        task: tensors[key].float().numpy()
+        for task in heads
+        if (key := f"heads.{task}.linear_path") in tensors
+    }
+    model = Model(encoder, heads, specification=specification, linear_paths=linear_paths)
     if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
         try:
             training_state = find_file(_TRAINING_STATE_FILE_NAME).read_bytes()

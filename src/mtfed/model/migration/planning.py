@@ -24,7 +24,7 @@ from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
 from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.evaluation import limit_threads
-from mtfed.model.migration.tensor_mappings import EMBEDDING, CodePairs, pair_codes
+from mtfed.model.migration.tensor_mappings import EMBEDDING, CodePairs, merge_runs, pair_codes
 from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
@@ -96,6 +96,7 @@ def plan_migration(
         seed=target.seed,
         head_runs=head_runs,
         removed_outputs=removed_outputs,
+        code_runs=merge_runs(sorted(codes.target_indexes.items())),
     )
     return PlannedMigration(
         migration=migration,

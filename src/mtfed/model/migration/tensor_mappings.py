@@ -134,10 +134,10 @@ def _map_axis(
 
     sources = list_indexes(source_size, codes.target_indexes)
     targets = list_indexes(target_size, codes.target_indexes.values())
-    return _merge_runs(sorted(zip(sources, targets, strict=True)))
+    return merge_runs(sorted(zip(sources, targets, strict=True)))
 
 
-def _merge_runs(pairs: Iterable[tuple[int, int]]) -> tuple[IndexRun, ...]:
+def merge_runs(pairs: Iterable[tuple[int, int]]) -> tuple[IndexRun, ...]:
     runs: list[IndexRun] = []
     for source, target in pairs:
         if runs and source - runs[-1].source_start == target - runs[-1].target_start == runs[-1].length:

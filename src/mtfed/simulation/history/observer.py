@@ -115,9 +115,7 @@ def _rebuild_version(
             record=record,
             manifest=manifest,
             model_hash=codec.hash_model(model),
-            head_hashes={
-                task: hash_bytes(codec.get_head(layout, model, task).tobytes()) for task in manifest.heads
-            },
+            head_hashes={task: codec.hash_head(layout, model, task) for task in manifest.heads},
         )
     )
     for download in downloads:

@@ -6,8 +6,8 @@ import logging
 from dataclasses import dataclass
 from pathlib import Path
 
-from mtfed.codec import Model, iterate_snapshot_parts, parse_model
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, hash_bytes
+from mtfed.codec import Model, hash_head, iterate_snapshot_parts, parse_model
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import StorageError, VerificationError
@@ -233,7 +233,7 @@ class VersionStore(ModelStore):
             manifest_hash=record.manifest_hash,
             source=source,
             model_hash=record.model_hash,
-            head_hashes={task: hash_bytes(head.tobytes()) for task, head in model.heads.items()},
+            head_hashes={task: hash_head(self.definition.layout, model, task) for task in model.heads},
         )
         _logger.info(
             "installed version %d", record.version, extra={"version": record.version, "source": source}

@@ -1,0 +1,20 @@
+"""The inputs and outputs of a task's linear path. See `mtfed.codec.linear_paths`."""
+
+import torch
+from torch import Tensor
+
+from mtfed.codec.linear_paths import BIAS_INDEX, LIMIT_INDEX, WEIGHT_INDEXES
+from mtfed.model.encoders.architectures import FIXED_FILTERS, create_filter_matrix
+
+_FILTER_MATRIX = create_filter_matrix(FIXED_FILTERS)
+
+
+def filter_features(features: Tensor) -> Tensor:
+    """Return `[row_count, code_count * FILTER_COUNT]`: the built-in encoders' fixed filters of each code."""
+    return (features @ _FILTER_MATRIX.to(features.device)).flatten(1)
+
+
+def compute_path_outputs(inputs: Tensor, rows: Tensor) -> Tensor:
+    """Return `[len(inputs), len(rows)]`. The limit keeps extreme features from giving extreme risks."""
+    outputs = torch.addmm(rows[:, BIAS_INDEX], inputs, rows[:, WEIGHT_INDEXES].T)
+    return outputs.clamp(-rows[:, LIMIT_INDEX], rows[:, LIMIT_INDEX])
