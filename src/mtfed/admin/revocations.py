@@ -152,12 +152,10 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
     Any site may have spent its privacy budget since, so each counts as having registered.
     """
     round_number = get_round(dump).round_number
-    generation = decode(dump.entries[SETTINGS_KEY], SettingsRecord).generation
-    dumped_sites = get_sites(dump)
+    settings = decode(dump.entries[SETTINGS_KEY], SettingsRecord)
+    dumped_sites = {site_id: site.pin_quorum_tasks(settings) for site_id, site in get_sites(dump).items()}
     sites = {
-        site_id: _apply_invitation(site, site.unused_token_hash, generation)
-        if site.unused_token_hash
-        else site
+        site_id: _apply_invitation(site, site.unused_token_hash) if site.unused_token_hash else site
         for site_id, site in dumped_sites.items()
     }
     token_hashes = {
@@ -175,13 +173,11 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         is_in_force = site_id in known_sites and site_id not in invitations
         # A site that `dump` lacks gets a record too, because the number of records decides the masking.
         if revocation.round_number >= round_number or is_in_force or site_id not in sites:
-            sites[site_id] = sites.get(site_id, SiteRecord()).record_departure(generation).mark_revoked()
+            sites[site_id] = sites.get(site_id, SiteRecord()).mark_revoked()
     for site_id, invitation in invitations.items():
         is_missing = site_id in known_sites and token_hashes.get(site_id) != invitation.token_hash
         if invitation.round_number >= round_number or is_missing:
-            sites[site_id] = _apply_invitation(
-                dumped_sites.get(site_id, SiteRecord()), invitation.token_hash, generation
-            )
+            sites[site_id] = _apply_invitation(dumped_sites.get(site_id, SiteRecord()), invitation.token_hash)
     entries = {
         SITE_PREFIX + site_id: encode(replace(site, has_registered=True, is_spending_outdated=True))
         for site_id, site in sites.items()
@@ -189,14 +185,14 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
     return MetadataDump(entries=dump.entries | entries)
 
 
-def _apply_invitation(site: SiteRecord, token_hash: Digest, generation: int) -> SiteRecord:
+def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
     """Treat the site's newest invitation as used, by a key that only an enrollment proof can name."""
     if token_hash == site.used_token_hash:
         if site.unused_token_hash is None:
             return site
         token_hash = site.unused_token_hash
-    if site.has_departed:  # It is no member, and still counts toward the quorums.
-        site = site.replace_label_counts({}, generation)
+    if site.has_departed:  # It is no member until it registers again.
+        site = site.replace_label_counts({})
     return replace(
         site,
         public_key=None,

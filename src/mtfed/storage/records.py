@@ -153,6 +153,16 @@ class CommandRecord(Struct, frozen=True, kw_only=True):
     """None if the command was cancelled."""
 
 
+class QuorumTasks(Struct, frozen=True, kw_only=True):
+    """The tasks toward whose default quorums a site counts in one `SettingsRecord.generation`."""
+
+    generation: Count
+    registered: frozenset[Name] = frozenset()
+    """It has or had labels for these, so it also counts toward the encoder's quorum."""
+    unchecked: frozenset[Name] = frozenset()
+    """The added tasks for which it may have labels."""
+
+
 class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
@@ -181,7 +191,9 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     withdrawn_noisy_counts: dict[Name, PositiveCount] = {}
     """The last `noisy_counts` of each former task."""
     loss_generations: dict[Name, Count] = {}
-    """The `SettingsRecord.generation` in which the site stopped training each task. See `cluster.quorums`."""
+    """No longer written. The `SettingsRecord.generation` in which the site stopped training each task."""
+    quorum_tasks: QuorumTasks | None = None
+    """Read it with `get_quorum_tasks`."""
     revoked_at: float | None = None
     """Unix time, for display only."""
 
@@ -190,15 +202,32 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Whether the site is in no round until it enrolls again."""
         return self.is_revoked or self.is_suspended
 
-    def record_departure(self, generation: int) -> Self:
-        """Return the copy for a revocation or a suspension in the settings generation `generation`."""
-        losses = dict.fromkeys(() if self.has_departed else self.label_counts, generation)
-        return replace(self, loss_generations=self.loss_generations | losses)
+    def list_lost_tasks(self) -> set[str]:
+        """Return the tasks that the site has stopped training without giving a reason."""
+        tasks = self.withdrawal_times.keys() - self.excluded_tasks.keys()
+        return tasks | self.label_counts.keys() if self.has_departed else tasks
 
-    def replace_label_counts(self, label_counts: dict[str, int], generation: int) -> Self:
-        """Return a copy with `label_counts`, which records the tasks that it loses in `generation`."""
+    def get_quorum_tasks(self, settings: SettingsRecord) -> QuorumTasks:
+        """A record that is not pinned in this generation is as it was at the generation's start."""
+        generation, lost_tasks = settings.generation, self.list_lost_tasks()
+        registered = frozenset(() if self.has_departed else self.label_counts)
+        if (pinned := self.quorum_tasks) and pinned.generation == generation:
+            return replace(pinned, registered=pinned.registered | registered)
+        registered |= {task for task in lost_tasks if self.loss_generations.get(task) == generation}
+        can_join = self.public_key is not None and not (self.has_departed or lost_tasks)
+        added_tasks = frozenset(settings.added_tasks or () if registered or can_join else ())
+        unchecked = added_tasks.difference(self.checked_tasks, self.label_counts, self.excluded_tasks)
+        return QuorumTasks(generation=generation, registered=registered, unchecked=unchecked)
+
+    def pin_quorum_tasks(self, settings: SettingsRecord) -> Self:
+        """Return a copy that counts toward the same quorums, whichever of its other fields change."""
+        if self.has_departed and self.quorum_tasks is None:
+            return self  # An earlier release stored the departure, which may be undated.
+        return replace(self, quorum_tasks=self.get_quorum_tasks(settings))
+
+    def replace_label_counts(self, label_counts: dict[str, int]) -> Self:
+        """Return a copy with `label_counts`, which records the tasks that it loses."""
         times = dict.fromkeys(self.label_counts, time.time()) | self.withdrawal_times
-        losses = self.record_departure(generation).loss_generations
         return replace(
             self,
             label_counts=label_counts,
@@ -209,9 +238,6 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
                 task: count
                 for task, count in (self.withdrawn_noisy_counts | self.noisy_counts).items()
                 if task not in label_counts
-            },
-            loss_generations={
-                task: losses[task] for task in losses if self.has_departed or task not in label_counts
             },
         )
 

@@ -101,7 +101,7 @@ class AdminRoutes:
             raise UnavailableError("running sites may still be reconnecting to this replica")
         await self._monitor.synchronize_table()
         sites = await self._status.list_site_statuses()
-        counted_tasks = quorums.select_counted_tasks(view.sites, view.settings, counts_undated_losses=False)
+        counted_tasks = quorums.select_counted_tasks(view.sites, view.settings)
         absent_ids = (site.site_id for site in sites if not site.is_available)
         site_ids = [
             item for item in absent_ids if item in counted_tasks and not view.sites[item].has_departed

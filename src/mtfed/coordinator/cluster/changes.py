@@ -33,7 +33,7 @@ async def invite_site(view: ClusterView, request: InviteRequest) -> Change:
 async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
     if (site := view.sites.get(request.site_id)) is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"site {request.site_id} was never invited")
-    site = site.record_departure(view.settings.generation).mark_revoked()
+    site = site.pin_quorum_tasks(view.settings).mark_revoked()
     return _replace_record(
         view, SITE_PREFIX + request.site_id, replace(site, revoked_at=site.revoked_at or time.time())
     )
@@ -44,8 +44,9 @@ def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
     generation = view.settings.generation
 
     def exclude_site(site: SiteRecord) -> SiteRecord:
+        site = site.pin_quorum_tasks(view.settings)  # For the generation that ends.
         if site.label_counts:
-            return site.replace_label_counts({}, generation)
+            return site.replace_label_counts({})
         return replace(site, checked_tasks=view.settings.added_tasks or ())  # It counted only toward those.
 
     puts = {SITE_PREFIX + site_id: encode(exclude_site(view.sites[site_id])) for site_id in site_ids}

@@ -1,58 +1,52 @@
 """The quorums of the next round. Pure functions.
 
-A default quorum follows the sites that count toward it: its members, and those that were lost since the
-administrator last had the quorums recomputed. A site is lost if it is revoked or suspended, or has stopped
-registering the task without a reason. One that gives a reason stops counting, and nothing else changes.
-
-An enrolled site that is not excluded also counts toward an added task's head until it has checked whether
-it has labels for it.
+A default quorum follows the sites that count toward it, which each site's `QuorumTasks` list. They only grow,
+with two exceptions: the administrator starts a new generation, or the site itself states that it does not
+train a task. Every other change to a site's record starts with `SiteRecord.pin_quorum_tasks`.
 """
 
 from collections.abc import Mapping
+
+from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, select_members
 from mtfed.protocol.rounds import Quorums
 from mtfed.storage.records import RoundRecord, SettingsRecord, SiteRecord
 
 
-def list_unchecked_tasks(site: SiteRecord, record: SettingsRecord) -> list[str]:
-    """Return the added tasks of which it is unknown whether `site` has labels."""
-    known_tasks = {*site.checked_tasks, *site.label_counts, *site.excluded_tasks}
-    return [task for task in record.added_tasks or () if task not in known_tasks]
+def release_stated_tasks(site: SiteRecord, record: SettingsRecord) -> SiteRecord:
+    """Let a pinned site that has just registered stop counting for the tasks that it says it cannot train."""
+    tasks = site.get_quorum_tasks(record)
+    tasks = replace(
+        tasks,
+        registered=tasks.registered.difference(site.excluded_tasks).union(site.label_counts),
+        unchecked=tasks.unchecked.difference(site.checked_tasks, site.label_counts, site.excluded_tasks),
+    )
+    return replace(site, quorum_tasks=tasks)
 
 
 def list_unchecked_sites(sites: Mapping[str, SiteRecord], record: SettingsRecord) -> dict[str, list[str]]:
     """Return, by task, the sites that count toward its quorum only because they may have labels."""
     site_ids: dict[str, list[str]] = {}
-    for site_id, tasks in select_counted_tasks(sites, record, counts_undated_losses=False).items():
-        for task in tasks.keys() & list_unchecked_tasks(sites[site_id], record):
+    for site_id, tasks in select_counted_tasks(sites, record).items():
+        for task in tasks.keys() & sites[site_id].get_quorum_tasks(record).unchecked:
             site_ids.setdefault(task, []).append(site_id)
     return site_ids
 
 
 def select_counted_tasks(
-    sites: Mapping[str, SiteRecord], record: SettingsRecord, *, counts_undated_losses: bool
+    sites: Mapping[str, SiteRecord], record: SettingsRecord, *, counts_undated_losses: bool = False
 ) -> dict[str, dict[str, int]]:
     """Return, as label counts of 1, the tasks toward whose quorums each site counts.
 
     A loss that a release up to 0.3.1 stored is undated: it has no generation.
     """
-    default_generation = record.generation if counts_undated_losses else None
 
-    def list_tasks(site: SiteRecord) -> list[str]:
-        lost_tasks = site.withdrawal_times.keys() - site.excluded_tasks.keys()
-        if site.has_departed:
-            lost_tasks |= site.label_counts.keys()
-        tasks = [
-            *(() if site.has_departed else site.label_counts),
-            *(
-                task
-                for task in lost_tasks
-                if site.loss_generations.get(task, default_generation) == record.generation
-            ),
-        ]
-        can_join = site.public_key is not None and not (site.has_departed or lost_tasks)
-        return [*tasks, *list_unchecked_tasks(site, record)] if tasks or can_join else []
+    def list_tasks(site: SiteRecord) -> frozenset[str]:
+        tasks = site.get_quorum_tasks(record)
+        has_undated_losses = counts_undated_losses and site.quorum_tasks is None
+        undated_tasks = site.list_lost_tasks() - site.loss_generations.keys() if has_undated_losses else ()
+        return tasks.registered.union(tasks.unchecked, undated_tasks)
 
     counted_tasks, _ = select_members(
         record.settings,
@@ -72,7 +66,7 @@ def compute_next_quorums(
         encoder_sites = {
             site_id: tasks
             for site_id, tasks in counted_tasks.items()
-            if tasks.keys() - list_unchecked_tasks(sites[site_id], record)
+            if tasks.keys() - sites[site_id].get_quorum_tasks(record).unchecked
         }
         return Quorums(
             encoder=compute_quorums(record.settings, encoder_sites, floors).encoder,

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from mtfed.coordinator.cluster.quorums import release_stated_tasks
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -19,20 +20,17 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
     def register_key(site: SiteRecord) -> SiteRecord:
         if token_hash == site.unused_token_hash:
             was_enrolled = bool(site.used_token_hash or site.label_counts)
-            # As for any other task, a joining site counts toward an earlier added one once it registers it.
-            is_joining = site.public_key is None or site.has_departed
+            # A site that did not count toward an added task counts only once it registers it.
+            unchecked_tasks = site.get_quorum_tasks(view.settings).unchecked
             return replace(
                 site,
                 public_key=request.public_key,
                 is_revoked=False,
                 is_suspended=False,
-                checked_tasks=(view.settings.added_tasks or ()) if is_joining else site.checked_tasks,
+                checked_tasks=tuple(
+                    task for task in view.settings.added_tasks or () if task not in unchecked_tasks
+                ),
                 revoked_at=None,
-                loss_generations={
-                    task: generation
-                    for task, generation in site.loss_generations.items()
-                    if task not in site.label_counts
-                },
                 unused_token_hash=None,
                 used_token_hash=token_hash,
                 has_registered=was_enrolled if site.has_registered is None else site.has_registered,
@@ -94,8 +92,8 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             masked_only_tasks=tuple(request.label_counts.keys() & request.masked_only_tasks),
             miscalibrated_tasks=request.miscalibrated_tasks,
         ).select_tasks(settings.settings.tasks)
-        return replace(
-            site.replace_label_counts(kept.label_counts | sent.label_counts, settings.generation),
+        site = replace(
+            site.replace_label_counts(kept.label_counts | sent.label_counts),
             noisy_counts=kept.noisy_counts | sent.noisy_counts,
             excluded_tasks=kept.excluded_tasks | sent.excluded_tasks,
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
@@ -104,6 +102,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             noise_scope=request.noise_scope,
             allows_reduced_encoder_noise=request.allows_reduced_encoder_noise,
         )
+        return release_stated_tasks(site, settings)
 
     await _update_site(view, site_id, replace_registration)
 
@@ -127,6 +126,6 @@ async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRe
     await view.synchronize_revision()
     while not await view.commit_transaction(
         conditions=view.get_conditions(key, SETTINGS_KEY),
-        puts={key: encode(change(view.sites.get(site_id, SiteRecord())))},
+        puts={key: encode(change(view.sites.get(site_id, SiteRecord()).pin_quorum_tasks(view.settings)))},
     ):
         pass

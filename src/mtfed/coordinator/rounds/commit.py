@@ -95,7 +95,7 @@ class RoundCommitter:
             ):
                 puts[records.SITE_PREFIX + site_id] = encode(
                     replace(
-                        self._view.sites[site_id].record_departure(self._view.settings.generation),
+                        self._view.sites[site_id].pin_quorum_tasks(self._view.settings),
                         is_suspended=True,
                     )
                 )
