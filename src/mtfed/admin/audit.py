@@ -93,6 +93,7 @@ class _Audit:
             parent = result.version or parent
         self._specifications: dict[int, SpecificationReference | None] = {}
         """The reference in each intact manifest, by version."""
+        self._unchanged_tasks: dict[int, tuple[str, ...]] = {}
         self.violations: list[str] = []
         self.skipped_versions: list[int] = []
         self.verified_keys: set[BlobKey] = set()
@@ -115,6 +116,7 @@ class _Audit:
                 await self._archive.verify_versions([result.version])
                 manifest = await self._archive.read_manifest(result.version)
                 self._specifications[result.version.version] = manifest.specification or None
+                self._unchanged_tasks[result.version.version] = invariants.list_unchanged_tasks(manifest)
                 parent = self._parents[result.round_number]
                 violations += invariants.check_manifest(
                     manifest, result.version, parent, self._archive.definition_hash
@@ -144,8 +146,9 @@ class _Audit:
             rebuilt_count = 0 if self._first_parent else 1
             async for child in rebuilder.iterate_successors(parent, versions[-1].version):
                 version = child.record.version
+                tasks = self._unchanged_tasks.get(version, child.record.stale_tasks)
                 violations = list(
-                    invariants.check_stale_heads(layout, child.record, parent.model, child.model)
+                    invariants.check_unchanged_heads(layout, child.record, tasks, parent.model, child.model)
                 )
                 if version in self._specifications:
                     violations += invariants.check_specification(

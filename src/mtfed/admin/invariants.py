@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from mtfed import codec
 from mtfed.protocol.base import Digest, encode, hash_bytes
@@ -100,24 +100,43 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
         listed_sites = (set(head.site_weights), set(head.withheld_sites))
         if listed_sites != ((set(), sites) if head.is_stale else (sites, set())):
             yield f"head {task} does not list exactly the updates that contain it"
-        is_unchanged = head.is_stale or bool(head.is_converged)
-        if is_unchanged == (head.changed_version == manifest.version):
+        if (head.is_stale or head.is_converged) and head.changed_version == manifest.version:
             yield f"head {task} is {head.state} with changed_version {head.changed_version}"
-        if not head.is_stale and bool(head.is_converged) != (manifest.step_hash == codec.UNCHANGED_STEP_HASH):
+        if head.is_converged and manifest.step_hash != codec.UNCHANGED_STEP_HASH:
             yield f"head {task} is {head.state}, which contradicts the step {manifest.step_hash}"
 
 
-def check_stale_heads(
-    layout: Layout, record: VersionRecord, parent: codec.Model, model: codec.Model
+def list_unchanged_tasks(manifest: Manifest) -> tuple[str, ...]:
+    """Return the tasks whose head must equal the parent's. Only `revoke --forget` removes a head."""
+    return tuple(
+        task
+        for task, head in manifest.heads.items()
+        if head.changed_version != manifest.version and (head.changed_version or not manifest.is_forgetting)
+    )
+
+
+def check_unchanged_heads(
+    layout: Layout, record: VersionRecord, tasks: Collection[str], parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
+    """Require that the heads of `tasks` equal the parent's, and that no challenger trains a stale head."""
     if model.specification != parent.specification:
         return  # A migration can only move the entries of a head, along with those of the embedding.
+
+    def is_equal(task: str, first: codec.Model, second: codec.Model) -> bool:
+        return codec.hash_head(layout, first, task) == codec.hash_head(layout, second, task) and (
+            codec.get_training_head(layout, first, task).tobytes()
+            == codec.get_training_head(layout, second, task).tobytes()
+        )
+
+    for task in tasks:
+        if not is_equal(task, parent, model):
+            state = "stale" if task in record.stale_tasks else "unchanged"
+            yield f"{state} head {task} differs from its parent"
     for task in record.stale_tasks:
-        if any(
-            get_vector(layout, model, task).tobytes() != get_vector(layout, parent, task).tobytes()
-            for get_vector in (codec.get_head, codec.get_training_head)
+        if task in model.trained.heads and not any(
+            is_equal(task, model.trained, other) for other in (parent.trained, model)
         ):
-            yield f"stale head {task} differs from its parent"
+            yield f"the challenger's stale head {task} differs from its parent"
 
 
 def check_specification(

@@ -65,6 +65,7 @@ def migrate_version(
         is_optimizer_reset=False,
         updates=(),
         answers=UNSET,
+        is_forgetting=UNSET,
         heads={
             task: replace(
                 _create_head_record(head, is_kept=task in model.heads),

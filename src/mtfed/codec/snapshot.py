@@ -1,7 +1,8 @@
 """A model in memory, version 0, and the snapshot format whose hash identifies a model."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from typing import Literal
 
 import blake3
 import numpy as np
@@ -43,10 +44,32 @@ class Model:
     """None until the first migration."""
     linear_paths: Mapping[str, Vector] = field(default_factory=dict)
     """See `mtfed.codec.linear_paths`. A path belongs to its task's head, and changes only with it."""
+    challenger: "Model | None" = None
+    """The model that a later cycle trains. No prediction uses it until a step promotes it."""
     training_encoder_cache: dict[Layout, Vector] = field(
         default_factory=dict, init=False, repr=False, compare=False
     )
     """The result of `compute_training_encoder`, until the next version takes it as its `encoder`."""
+
+    @property
+    def trained(self) -> "Model":
+        """The model to which training steps apply."""
+        return self.challenger or self
+
+    @property
+    def has_training_state(self) -> bool:
+        return bool(self.training_heads or self.pending_change or self.challenger)
+
+    def remove_heads(self, tasks: Collection[str]) -> "Model":
+        def select_heads(heads: Mapping[str, Vector]) -> dict[str, Vector]:
+            return {task: head for task, head in heads.items() if task not in tasks}
+
+        return replace(
+            self,
+            heads=select_heads(self.heads),
+            training_heads=select_heads(self.training_heads),
+            linear_paths=select_heads(self.linear_paths),
+        )
 
     def get_layout(self, initial_layout: Layout) -> Layout:
         """Return the model's layout, given that of version 0."""
@@ -63,6 +86,8 @@ class _TrainingHeader(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
     pending_size: Count
     output_counts: OutputCounts | UnsetType = UNSET
+    has_challenger: Literal[True] | UnsetType = UNSET
+    """Whether the challenger's snapshot follows the pending change."""
 
 
 def get_head(layout: Layout, model: Model, task: str, output_count: int = 1) -> Vector:
@@ -95,9 +120,8 @@ def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
     if model.linear_paths:
         yield _PATHS_PREAMBLE
         yield from encode_paths(model.linear_paths)
-    has_training_state = bool(model.training_heads or model.pending_change)
     if model.specification is None:
-        yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
+        yield _PREAMBLE if model.has_training_state else _VERSION_1_PREAMBLE
     else:
         yield _MIGRATED_PREAMBLE + encode_header(model.specification)
     yield encode_header(
@@ -109,35 +133,46 @@ def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
     )
     yield _get_bytes(model.encoder)
     yield from (_get_bytes(model.heads[task]) for task in sorted(model.heads))
-    if has_training_state:
-        yield serialize_training_state(model)
+    if model.has_training_state:
+        yield from _iterate_training_parts(model)
 
 
 def serialize_training_state(model: Model) -> bytes:
     """Return the parts of `model` that no prediction uses."""
+    return b"".join(_iterate_training_parts(model))
+
+
+def _iterate_training_parts(model: Model) -> Iterator[Buffer]:
     tasks = tuple(sorted(model.training_heads))
-    header = encode_header(
+    yield encode_header(
         _TrainingHeader(
             tasks=tasks,
             pending_size=len(model.pending_change),
             output_counts=list_output_counts(model.training_heads),
+            has_challenger=True if model.challenger else UNSET,
         )
     )
-    return b"".join(
-        [header, *(_get_bytes(model.training_heads[task]) for task in tasks), model.pending_change]
-    )
+    yield from (_get_bytes(model.training_heads[task]) for task in tasks)
+    yield model.pending_change
+    if model.challenger:
+        yield from iterate_snapshot_parts(model.challenger)
 
 
-def add_training_state(layout: Layout, model: Model, data: Buffer) -> Model:
+def add_training_state(layout: Layout, model: Model, data: Buffer, *, is_challenger: bool = False) -> Model:
     """Return `model` with the result of `serialize_training_state`, or raise `FormatError`."""
     reader = Reader(data, "training state")
     header = reader.read_header(_TrainingHeader)
-    if not header.tasks and not header.pending_size:
+    if not (header.tasks or header.pending_size or header.has_challenger):
         raise FormatError("the training state is empty")
+    if is_challenger and header.has_challenger:
+        raise FormatError("the challenger has a challenger of its own")
     training_heads = read_heads(reader, header.tasks, layout.head_size, header.output_counts)
     pending_change = bytes(reader.read_bytes(header.pending_size))
+    challenger = None
+    if header.has_challenger:
+        challenger = parse_model(layout, reader.read_remainder(), is_challenger=True)
     reader.check_end()
-    return replace(model, training_heads=training_heads, pending_change=pending_change)
+    return replace(model, training_heads=training_heads, pending_change=pending_change, challenger=challenger)
 
 
 def _get_bytes(vector: Vector) -> memoryview:
@@ -167,18 +202,18 @@ def hash_head(layout: Layout, model: Model, task: str) -> Digest:
     return hash_bytes(get_head(layout, model, task).tobytes() + path)
 
 
-def parse_model(initial_layout: Layout, data: Buffer) -> Model:
+def parse_model(initial_layout: Layout, data: Buffer, *, is_challenger: bool = False) -> Model:
     """Parse a snapshot into arrays that do not refer to `data`, or raise `FormatError`."""
     reader = Reader(data, "snapshot")
     if data[: len(_PATHS_PREAMBLE)] != _PATHS_PREAMBLE:
-        return _read_model(initial_layout, reader)
+        return _read_model(initial_layout, reader, is_challenger)
     reader.read_preamble(_PATHS_PREAMBLE)
     if not (paths := read_paths(reader)) or not all(map(len, paths.values())):
         raise FormatError("the snapshot has no linear path, or one without rows")
-    return replace(_read_model(initial_layout, reader), linear_paths=paths)
+    return replace(_read_model(initial_layout, reader, is_challenger), linear_paths=paths)
 
 
-def _read_model(initial_layout: Layout, reader: Reader) -> Model:
+def _read_model(initial_layout: Layout, reader: Reader, is_challenger: bool) -> Model:
     version = reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE, _MIGRATED_PREAMBLE)
     specification = reader.read_header(ModelSpecification) if version == 3 else None
     layout = initial_layout if specification is None else specification.layout
@@ -193,4 +228,6 @@ def _read_model(initial_layout: Layout, reader: Reader) -> Model:
     if version == 1:
         reader.check_end()
     training_state = reader.read_remainder()
-    return add_training_state(layout, model, training_state) if training_state or version == 2 else model
+    if training_state or version == 2:
+        return add_training_state(layout, model, training_state, is_challenger=is_challenger)
+    return model

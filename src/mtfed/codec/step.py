@@ -1,7 +1,8 @@
 """A step defines a version, bit for bit on any CPU.
 
 It replaces the fresh heads and the parent's pending change, which it applies to the parent's encoder.
-A step that changes the model specification has the format of `codec.migration`.
+If the parent has a challenger, the step applies to that instead.
+`codec.migration` and `codec.challenger` have the other kinds of step.
 """
 
 import dataclasses
@@ -11,6 +12,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from mtfed.codec.challenger import CHALLENGER_PREAMBLE, apply_challenger_step
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite, convert_vector
@@ -141,6 +143,11 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         )
     if step[:4] == MIGRATION_PREAMBLE[:4]:
         return _apply_migration(layout, parent, step)
+    if step[:4] == CHALLENGER_PREAMBLE[:4]:
+        return apply_challenger_step(layout, parent, step)
+    if parent.challenger is not None and step != UNCHANGED_STEP:
+        challenger = apply_step(layout, parent.challenger, step, thread_count=thread_count)
+        return dataclasses.replace(parent, challenger=challenger)
     reader = Reader(step, "step")
     if step[: len(_AMENDED_STEP_PREAMBLE)] != _AMENDED_STEP_PREAMBLE:
         return _apply_plain_step(layout, parent, step, thread_count)

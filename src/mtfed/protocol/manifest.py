@@ -91,6 +91,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """It is unset while the model has the specification of version 0."""
     answers: tuple[Receipt, ...] | UnsetType = UNSET
     """In a masked round, the receipts of the two key holders' answers that removed the masks."""
+    is_forgetting: bool | UnsetType = UNSET
+    """Whether the version promotes the challenger of a `revoke --forget`. It has no head below its quorum."""
 
     @property
     def specification_version(self) -> int:

@@ -204,7 +204,7 @@ def write_export(output_directory: Path, export: Export) -> None:
     for task, path in model.linear_paths.items():
         tensors[f"heads.{task}.linear_path"] = torch.tensor(path)
     documents = {_DEFINITION_FILE_NAME: format_json(definition), _MANIFEST_FILE_NAME: format_json(manifest)}
-    if model.training_heads or model.pending_change:
+    if model.has_training_state:
         documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
