@@ -21,7 +21,7 @@ This was rejected earlier because it redraws all noise, and comparisons could no
 ## Open
 
 An edit that changes the tasks changes the rows that the site draws. The remaining tasks' deltas, and the terms of a task whose rows are sampled, are then a second estimate with noise of its own.
-`test_the_terms_of_an_hourly_task_are_repeated_without_another_task` is an expected failure. These options were analysed, not built:
+It is a [limit](limits-of-faults-and-copies.md). These options were analysed, not built:
 
 | Option | Obstacle |
 |---|---|

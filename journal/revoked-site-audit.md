@@ -19,4 +19,11 @@ Three sources that need no key were considered, and not built:
 
 With site processes, a site that was revoked after 8 versions held one manifest. `mtfed versions --site` still listed its updates for the administrator, and after a new invitation its audit covered all 8.
 
-**Test.** `test_a_revoked_site_can_audit_its_earlier_updates` is an expected failure.
+## The fix, in 0.5
+
+The conflict is only about who decides. `mtfed admin export-manifests` writes the signed manifests and the trust chain, and no model or update. The administrator hands them to the hospital, whom they can tell from a thief,
+and `mtfed site audit --manifest-directory` verifies them without a key or a connection. The site trusts the administrator no more than a replica: a changed or omitted manifest is refused, and the report names the versions.
+
+A second design let the revoked key read the versions up to its revocation. It needs no administrator, but was rejected for the thief above. It would also miss an update that is forged after the revocation.
+
+**Tests.** `tests/site/test_offline_audit.py` replaces the expected failure.

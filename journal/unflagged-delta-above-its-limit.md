@@ -27,4 +27,4 @@ With six site processes, one of them patched to 300 times the rate, only that si
 ## Open
 
 A delta above its limit but within its steps' bound is clipped without a flag. Its size does not tell it from a correct delta whose rows' gradients all agree, and never naming a correct site has priority.
-The test's case with the factor 30 is an expected failure.
+It is a [limit](limits-of-faults-and-copies.md).

@@ -5,7 +5,6 @@ import dataclasses
 import numpy as np
 import pytest
 
-from mtfed.data.dataset import SiteDataset
 from mtfed.tasks.statistics import flatten_statistics
 from tests.model.training_setup import (
     create_directive,
@@ -52,13 +51,3 @@ def test_one_more_training_subject_redraws_the_shared_noise_of_a_report(train_ro
     smaller = dataclasses.replace(dataset, training=dataset.training.select_rows(slice(99)))
     first, second = (train_round(item).tasks["level"]["validation"] for item in (dataset, smaller))
     assert first["loss_sum"] != second["loss_sum"]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the sample of rows depends on all tasks")
-def test_the_terms_of_an_hourly_task_are_repeated_without_another_task(train_round):
-    site = create_site_dataset()
-    dataset = SiteDataset(
-        dataclasses.replace(site.training, subject_ids=np.arange(1000) // 10), site.validation
-    )
-    first, second = (train_round(dataset, names).tasks["level"] for names in (("days", "level"), ("level",)))
-    assert first["head"] == second["head"]

@@ -3,26 +3,10 @@
 import pytest
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.protocol.errors import RequestError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.site.commands.audit import audit_site
 from mtfed.site.configuration import Policy, PrivacyBudget
 from mtfed.site.rounds.training import apply_policy
 from tests.learning.linear_sites import create_rows
-from tests.site.test_privacy_budget import run_until_version
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a revoked key cannot read the manifests")
-async def test_a_revoked_site_can_audit_its_earlier_updates(start_federation):
-    federation = await start_federation()
-    site = await federation.enroll_site()
-    await run_until_version(federation, site, 1)
-    await federation.admin.revoke_site("alpha")
-    try:
-        included_versions = (await audit_site(site.directory)).included_versions
-    except RequestError:
-        included_versions = ()
-    assert included_versions == (1,)
 
 
 @pytest.mark.parametrize(

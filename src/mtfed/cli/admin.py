@@ -157,6 +157,26 @@ def revoke_site(
     print_line(f"The versions that contain its updates: mtfed versions --site {shlex.quote(site_id)}")
 
 
+@app.command("export-manifests")
+def export_manifests(
+    output_directory: OutputDirectoryOption,
+    first_version: Annotated[int, typer.Option(min=1)] = 1,
+    last_version: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
+    """Write the signed manifests, so that a revoked site can audit its updates. They name every site."""
+    from mtfed.admin import manifest_export
+
+    versions = run_with_client(
+        admin_directory,
+        lambda client: manifest_export.export_manifests(
+            client, output_directory, first_version=first_version, last_version=last_version
+        ),
+    )
+    print_line(f"Wrote the manifests of versions {versions[0]} to {versions[-1]}. At the site, run:")
+    print_line(f"  mtfed site audit --manifest-directory {shlex.quote(str(output_directory))}")
+
+
 @app.command("pause")
 def pause_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
     """Open no further round. A round that is open finishes."""

@@ -146,6 +146,10 @@ def _format_value(value: object) -> str:
 def audit_site(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     first_version: Annotated[int | None, typer.Option(min=1, help="Default: where the log begins.")] = None,
+    manifest_directory: Annotated[
+        Path | None,
+        typer.Option(help="The output of `mtfed admin export-manifests`. It replaces the coordinator."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compare the egress log with the signed manifests. Exits 1 on a discrepancy."""
@@ -153,7 +157,12 @@ def audit_site(
 
     with show_progress() as report_progress:
         report = asyncio.run(
-            audit.audit_site(state_directory, first_version=first_version, report_progress=report_progress)
+            audit.audit_site(
+                state_directory,
+                first_version=first_version,
+                manifest_directory=manifest_directory,
+                report_progress=report_progress,
+            )
         )
     if as_json:
         print_json(report)

@@ -1,7 +1,9 @@
 """`mtfed site audit`: compares the site's egress log with the coordinator's signed manifests."""
 
+import asyncio
+import functools
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -10,12 +12,14 @@ from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import Manifest, VersionRecord
 from mtfed.protocol.rounds import Receipt
-from mtfed.protocol.signing import create_update_statement
+from mtfed.protocol.signing import create_update_statement, verify_version
+from mtfed.protocol.trust import follow_chain
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.egress_log import read_records
 from mtfed.site.records import Record, RequestRecord, ResponseRecord, UpdateRecord
 from mtfed.site.state import Identity, SiteState
+from mtfed.storage.manifest_export import ManifestExport
 
 
 class SiteAuditReport(Struct, frozen=True, kw_only=True):
@@ -59,14 +63,18 @@ async def audit_site(
     state_directory: Path,
     *,
     first_version: int | None = None,
+    manifest_directory: Path | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> SiteAuditReport:
-    """Check the versions from `first_version`, by default all that the retained log covers."""
+    """Check the versions from `first_version`, by default all that the retained log covers.
+
+    With `manifest_directory`, the output of `mtfed admin export-manifests`, it contacts no replica.
+    """
     state = SiteState(state_directory)
+    if manifest_directory is not None:
+        return await _audit_export(state, ManifestExport(manifest_directory), first_version, report_progress)
     definition = state.read_definition()
-    included_versions, uncovered_versions, discrepancies = [], [], []
     async with connect_site(state) as client:
-        identity = client.egress.identity
         epoch = (await client.get_federation()).epoch
         # The log is read second, so that it covers every update up to the latest version.
         last_version = (await client.get_latest(definition)).version
@@ -75,20 +83,62 @@ async def audit_site(
         if first_version is None:
             first_version = await _find_version_after(client, definition, log.start, last_version)
         records = await client.list_versions(definition, first_version, last_version + 1 - first_version)
-        for index, record in enumerate(records, start=1):
-            manifest = await _fetch_manifest(client, record)
-            digests = [receipt.digest for receipt in manifest.receipts if receipt.site_id == identity.site_id]
-            if digests:
-                included_versions.append(record.version)
-            is_unlogged = len(digests) == 1 and digests[0] not in log.updates
-            if is_unlogged and not log.covers_version(Position(record.epoch, record.version)):
-                uncovered_versions.append(record.version)
-            elif discrepancy := compare_manifest(identity, manifest, log):
-                discrepancies.append(f"version {record.version} {discrepancy}")
-            report_progress("Manifests", index, len(records))
+        return await _compare_versions(
+            client.egress.identity,
+            log,
+            records,
+            functools.partial(_fetch_manifest, client),
+            versions=range(first_version, last_version + 1),
+            report_progress=report_progress,
+        )
+
+
+async def _audit_export(
+    state: SiteState, export: ManifestExport, first_version: int | None, report_progress: ProgressCallback
+) -> SiteAuditReport:
+    identity, definition, index = state.read_identity(), state.read_definition(), export.read_index()
+    trust = follow_chain(
+        index.trust_chain, trusted=state.read_trust().record, ca_certificate=identity.ca_certificate
+    )
+    for record in index.records:
+        verify_version(definition, record, trust)
+    first_version, last = max(first_version or 0, index.records[0].version), index.records[-1]
+    log = summarize_log(read_records(state.directory))
+    log.start = log.start or Position(last.epoch, last.version)
+    return await _compare_versions(
+        identity,
+        log,
+        [record for record in index.records if record.version >= first_version],
+        lambda record: asyncio.to_thread(export.read_manifest, record),
+        versions=range(first_version, last.version + 1),
+        report_progress=report_progress,
+    )
+
+
+async def _compare_versions(
+    identity: Identity,
+    log: LogSummary,
+    records: Sequence[VersionRecord],
+    read_manifest: Callable[[VersionRecord], Awaitable[Manifest]],
+    *,
+    versions: range,
+    report_progress: ProgressCallback,
+) -> SiteAuditReport:
+    included_versions, uncovered_versions, discrepancies = [], [], []
+    for index, record in enumerate(records, start=1):
+        manifest = await read_manifest(record)
+        digests = [receipt.digest for receipt in manifest.receipts if receipt.site_id == identity.site_id]
+        if digests:
+            included_versions.append(record.version)
+        is_unlogged = len(digests) == 1 and digests[0] not in log.updates
+        if is_unlogged and not log.covers_version(Position(record.epoch, record.version)):
+            uncovered_versions.append(record.version)
+        elif discrepancy := compare_manifest(identity, manifest, log):
+            discrepancies.append(f"version {record.version} {discrepancy}")
+        report_progress("Manifests", index, len(records))
     return SiteAuditReport(
-        first_version=first_version,
-        last_version=last_version,
+        first_version=versions.start,
+        last_version=versions.stop - 1,
         request_count=log.request_count,
         update_count=len(log.updates),
         included_versions=tuple(included_versions),
