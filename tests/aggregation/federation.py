@@ -23,6 +23,7 @@ from mtfed.tasks.statistics import (
 )
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, encode_update, validate_update
+from mtfed.updates.segments import UpdateCodec
 
 LAYOUT = Layout(
     tensors=(
@@ -77,6 +78,19 @@ def draw_terms(head_size, subject_count, generator):
     return terms
 
 
+def add_extra_fields(layout, plan, result):
+    """Return `result` with zeros in those of the round's `extra_fields` that it lacks."""
+    codec, tasks = UpdateCodec.from_plan(layout, plan), dict(result.tasks)
+    for task, statistics in result.tasks.items():
+        if missing := [
+            name for name in codec.extra_fields.get(task, ()) if name not in statistics.dtype.names
+        ]:
+            fields = [(name, "<f8", (codec.extra_fields[task][name],)) for name in missing]
+            tasks[task] = np.zeros((), statistics.dtype.descr + fields)
+            tasks[task][list(statistics.dtype.names)] = statistics
+    return replace(result, tasks=tasks)
+
+
 @dataclass
 class Federation:
     settings: Settings = field(default_factory=lambda: Settings(tasks=TASKS))
@@ -120,6 +134,7 @@ class Federation:
     def encode_result(self, plan, site_id, result):
         assignment = create_assignment(plan, site_id, seconds_remaining=1)
         generator = np.random.default_rng([*site_id.encode(), plan.round_number])
+        result = add_extra_fields(self.layout, plan, result)
         return encode_update(self.layout, assignment, result, site_id=site_id, generator=generator)
 
     def create_payload(self, plan, site_id, **overrides):

@@ -178,7 +178,7 @@ def test_a_task_sum_that_is_out_of_range_refuses_the_round():
     update_sum.add_updates(
         federation.create_receipts(plan, payloads), lambda receipt: payloads[receipt.site_id]
     )
-    length = UpdateCodec(federation.layout, plan.code).get_segment("rare").length - CHECKSUM_LENGTH
+    length = UpdateCodec.from_plan(federation.layout, plan).get_segment("rare").length - CHECKSUM_LENGTH
     mask = append_checksum(np.full(length, 2**62, "<u8")) - append_checksum(np.zeros(length, "<u8"))
     with pytest.raises(RoundRefusedError, match="task rare is out of range") as error:
         update_sum.decode_sums(["rare"], {"rare": mask})

@@ -183,8 +183,8 @@ def test_the_answers_hold_nothing_of_a_single_site(is_follow_up, tmp_path):
     if is_follow_up:
         context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
         assert run_faulty_round(federation, "site-5", context=context) == (False, set())
+    specs = UpdateCodec.from_plan(federation.definition.layout, federation.open_round()).list_segments(TASKS)
     manifest = federation.run_round()
-    specs = UpdateCodec(federation.definition.layout, federation.open_round().code).list_segments(TASKS)
     share_size = sum(spec.size for spec in specs if spec.name not in manifest.stale_tasks)
     assert len(manifest.receipts) == len(sites)
     assert not decode(federation.create_payload(federation.open_round(), "site-0"), Update).bound_exponents

@@ -16,7 +16,7 @@ from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.masking import Answer, EnvelopeContents
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason, Miscalibration
+from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.commands.audit import audit_site
@@ -83,7 +83,7 @@ def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     first_cells = " ".join(re.findall(r"^\| ([^|]+) \|", page, flags=re.MULTILINE))
     documented = set(re.findall(r"`([A-Z]\w+\.[^`]+)`", first_cells))
     assert documented == {path for path, _ in list_outbound_fields()}
-    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason, *Miscalibration))
+    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason))
 
 
 def test_no_outbound_field_is_free_text():

@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
+from mtfed.aggregation.label_votes import count_label_votes
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.learning.counts import list_subject_counts
@@ -191,6 +192,7 @@ def _complete_state(sealed: SealedRound, release: Release, state: LearnerState) 
     plan, robust_tasks = sealed.plan, release.robust_tasks
     state = replace(
         state,
+        label_references=count_label_votes(plan, sealed.sums),
         expected_rms=sealed.sums.expected_rms or state.expected_rms,
         class_margins={}
         if robust_tasks is UNSET

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from mtfed.aggregation.label_votes import LabelVoting
 from mtfed.aggregation.protection import (
     SitePolicy,
     can_train_encoder,
@@ -143,6 +144,9 @@ def plan_round(
     `retry_rms` is that of the last `RangeOverflowError` since `base`, and `tasks_below_minimum` has the tasks
     of every `ClassMinimumError`.
     """
+    member_counts = select_label_counts(settings, label_counts)
+    voting = LabelVoting(member_counts, site_policies)
+    label_counts = {**label_counts, **voting.remove_withheld_tasks()}
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
     base_state = read_state(base)
@@ -159,12 +163,12 @@ def plan_round(
         retraining_count=retraining_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
     )
-    directive, code = learner.plan_training(base_state, context), None
+    directive, code = voting.add_checks(learner.plan_training(base_state, context), base), None
     if directive.trains_encoder:
         code = plan_code(
             definition, settings, directive.state, round_number=round_number, retry_rms=retry_rms
         )
-    quorums = compute_quorums(settings, capped_counts, previous_quorums)
+    quorums = compute_quorums(settings, member_counts, previous_quorums)
     pooled_tasks = robust_tasks if code else ()
     plan = RoundPlan(
         epoch=epoch,

@@ -23,6 +23,8 @@ class SitePolicy:
     masked_only_tasks: Collection[str] = ()
     allows_reduced_encoder_noise: bool = False
     noisy_counts: Mapping[str, int] = field(default_factory=dict)
+    withheld_tasks: Collection[str] = ()
+    """Those whose labels contradict the median site's. The site still counts toward their quorums."""
 
     def compute_noise_factor(self, training: TrainingSettings) -> float:
         """Return the multiple of the plan's `encoder_noise_variances` that the site adds."""

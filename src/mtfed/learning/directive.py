@@ -4,6 +4,7 @@ import functools
 
 from mtfed.learning.state import Cycle, LearnerState
 from mtfed.protocol.base import Fraction, Name, NonNegative, Positive, Struct, decode
+from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.learning import ExtraFields
 from mtfed.protocol.rounds import RoundPlan
 
@@ -14,6 +15,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     trains_encoder: bool = False
     """Whether the plan has an `UplinkCode`."""
     extra_fields: ExtraFields = {}
+    label_checks: dict[Name, LabelCheck] = {}
+    """`aggregation` adds them."""
     task_weights: dict[Name, NonNegative]
     """Each task's weight in the encoder's loss."""
     encoder_noise_variances: dict[Name, NonNegative] = {}

@@ -21,6 +21,7 @@ from mtfed.protocol.base import (
     encode,
 )
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.label_checks import LabelReference
 from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.validation import TaskValidation
@@ -129,7 +130,8 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     count_limits: dict[Name, dict[Name, PositiveCount]] = {}
     """By task and site: the subjects that the site's last sum had room for, if it registered more."""
 
-    # `aggregation` writes these three.
+    # `aggregation` writes these.
+    label_references: dict[Name, LabelReference] = {}
     removed_heads: dict[Name, Count] = {}
     """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
     expected_rms: tuple[Positive, ...] | UnsetType = UNSET

@@ -15,7 +15,7 @@ from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
-from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, MiscalibratedTasks, Phase
+from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
 MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
@@ -107,7 +107,6 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     installed_version: Count | None = None
     last_update_round: Count | None = None
     excluded_tasks: ExcludedTasks = {}
-    miscalibrated_tasks: MiscalibratedTasks = {}
     is_suspended: bool = False
     is_scaled_down: bool = False
     """As in its latest update."""

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
+from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.validation import ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
@@ -134,6 +135,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
     extra_fields: ExtraFields = {}
+    label_checks: dict[Name, LabelCheck] = {}
+    """It also has the tasks that the site withholds."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0

@@ -5,6 +5,7 @@ encoding) and `SIGNATURE_HEADER` (URL-safe base64 of the signature of `create_re
 """
 
 import enum
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -71,6 +72,8 @@ class DeclineReason(enum.StrEnum):
     UNMAPPED_CODES = "unmapped_codes"
     WRONG_UNIT = "wrong_unit"
     IMPLAUSIBLE_TIME = "implausible_time"
+    CONTRADICTING_LABELS = "contradicting_labels"
+    """The site withholds every assigned task."""
     OUTDATED_RELEASE = "outdated_release"
     EPOCH_NOT_ACCEPTED = "epoch_not_accepted"
     DIVERGED_HISTORY = "diverged_history"
@@ -85,6 +88,8 @@ class ExclusionReason(enum.StrEnum):
     PRIVACY_BUDGET_SPENT = "privacy_budget_spent"
     WRONG_LABEL_SCALE = "wrong_label_scale"
     """Many of a regression task's labels are too far from its `mean`, in units of its `std`."""
+    CONTRADICTING_LABELS = "contradicting_labels"
+    """They contradict the median site's. The task keeps its label count, and so its quorum."""
     NOT_ALLOWED = "not_allowed"
     """The site had registered the task, which is no longer in its `allowed_tasks`."""
 
@@ -93,14 +98,8 @@ ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
 TaskNames = Annotated[tuple[Name, ...], Meta(max_length=256)]
 
 
-class Miscalibration(enum.StrEnum):
-    """How a head's mean prediction for a site's subjects compares with their mean label."""
-
-    TOO_HIGH = "too_high"
-    TOO_LOW = "too_low"
-
-
-MiscalibratedTasks = Annotated[dict[Name, Miscalibration], Meta(max_length=256)]
+def list_withheld_tasks(excluded_tasks: Mapping[str, ExclusionReason]) -> list[str]:
+    return [task for task, reason in excluded_tasks.items() if reason is ExclusionReason.CONTRADICTING_LABELS]
 
 
 class CallerIdentity(Struct, frozen=True, kw_only=True, forbid_unknown_fields=False):
@@ -196,7 +195,6 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
 
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
-    miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
@@ -224,7 +222,6 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True, omit_defaults=True
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     """The tasks of `label_counts` that the site trains only under masks."""
-    miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
@@ -271,7 +268,6 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     """Those of the unfinished round, if they name the caller as a key holder."""
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
-    miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
@@ -289,7 +285,6 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         label_counts=response.label_counts,
         excluded_tasks=response.excluded_tasks,
         masked_only_tasks=response.masked_only_tasks,
-        miscalibrated_tasks=response.miscalibrated_tasks,
         noise_scope=response.noise_scope,
         allows_reduced_encoder_noise=response.allows_reduced_encoder_noise,
         noisy_counts=response.noisy_counts,

@@ -36,9 +36,10 @@ from mtfed.protocol.masking import (
 )
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.site_api import DeclineReason
 from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.training import DeclineError, SiteTrainer, apply_policy
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, validate_update
@@ -106,6 +107,8 @@ class InProcessFederation:
         self.minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT
         """Infinity turns masking off, for comparisons."""
         self.baselines: dict[str, dict[str, Baseline]] = {}
+        self.withheld_tasks: dict[str, Collection[str]] = {}
+        """By site, those whose labels contradicted the median site's in its last round."""
         self.suspended_sites: set[str] = set()
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
@@ -184,6 +187,7 @@ class InProcessFederation:
                     trainer.data.admission.masked_only_tasks,
                     trainer.data.admission.allows_reduced_encoder_noise,
                     trainer.data.admission.registration.noisy_counts,
+                    self.withheld_tasks.get(site_id, ()),
                 )
                 for site_id, trainer in self._trainers.items()
             },
@@ -196,7 +200,10 @@ class InProcessFederation:
     ) -> bytes:
         assignment = create_assignment(plan, site_id, seconds_remaining=plan.settings.deadline_seconds)
         trainer, baselines = self._trainers[site_id], self.baselines.setdefault(site_id, {})
-        result = trainer.run_round(self.model, assignment, anchors=self.anchors, baselines=baselines)
+        try:
+            result = trainer.run_round(self.model, assignment, anchors=self.anchors, baselines=baselines)
+        finally:
+            self.withheld_tasks[site_id] = trainer.label_checker.withheld_tasks or ()
         if transform_result is not None:
             result = transform_result(site_id, result)
         return trainer.encode_result(assignment, result, site_id=site_id)
@@ -206,11 +213,13 @@ class InProcessFederation:
     ) -> Manifest:
         """Commit the next version from every member but `absent_sites`, or raise `RoundRefusedError`."""
         plan = self.open_round()
-        payloads = {
-            site_id: self.create_payload(plan, site_id, transform_result=transform_result)
-            for site_id in plan.members
-            if site_id not in absent_sites
-        }
+        payloads = {}
+        for site_id in (site_id for site_id in plan.members if site_id not in absent_sites):
+            try:
+                payloads[site_id] = self.create_payload(plan, site_id, transform_result=transform_result)
+            except DeclineError as error:
+                if error.reason is not DeclineReason.CONTRADICTING_LABELS:
+                    raise
         try:
             return self.commit_round(plan, payloads)
         except (ClassMinimumError, RangeOverflowError):  # A cluster also opens the next round at once.

@@ -34,8 +34,6 @@ class SiteActivity(StateFile, frozen=True, kw_only=True):
     """Why the policy excludes each of these tasks."""
     masked_only_tasks: dict[str, str] = {}
     """Why the policy admits each of these tasks only to masked rounds."""
-    miscalibrated_tasks: dict[str, str] = {}
-    """The mean prediction and mean label of each task in which they are far apart."""
 
 
 def read_activity(state: SiteState) -> SiteActivity:
@@ -79,12 +77,6 @@ class ActivityRecorder:
             for task, explanation in explanations.items():
                 _logger.info("task %s trains only in masked rounds: %s", task, explanation)
             self._write_activity(replace(self._activity, masked_only_tasks=explanations))
-
-    def set_miscalibrated_tasks(self, explanations: dict[str, str]) -> None:
-        if explanations != self._activity.miscalibrated_tasks:
-            for task in sorted(explanations.keys() - self._activity.miscalibrated_tasks.keys()):
-                _logger.warning("task %s is miscalibrated: %s", task, explanations[task])
-            self._write_activity(replace(self._activity, miscalibrated_tasks=explanations))
 
     def _write_activity(self, activity: SiteActivity) -> None:
         self._activity = activity

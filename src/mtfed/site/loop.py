@@ -28,7 +28,6 @@ from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
-from mtfed.site.rounds.calibration import CalibrationMonitor
 from mtfed.site.rounds.claims import claim_counts
 from mtfed.site.rounds.exclusion import ExclusionGuard
 from mtfed.site.rounds.participation import Participation
@@ -86,7 +85,8 @@ class _SiteLoop:
         self._admission_tasks: set[str] = set()
         """The federation's tasks when the trainers' admission was decided. A failure can keep an old one."""
         self._recorder = ActivityRecorder(state)
-        self._calibration = CalibrationMonitor(self._recorder, progress)
+        self._withheld_tasks: dict[str, str] | None = None
+        """The last label check's explanations. Until the first one, the registration stands."""
         self._participation = Participation(
             state,
             client,
@@ -214,7 +214,7 @@ class _SiteLoop:
         self._failure = None
         if assignment is None:
             with contextlib.suppress(DeclineError):
-                await self._check_calibration(federation, await self._prepare_trainer(federation))
+                await self._prepare_trainer(federation)
         elif assignment.base_model_hash == response.latest.model_hash:
             await self._answer_assignment(
                 federation, assignment, response_time + assignment.seconds_remaining
@@ -269,13 +269,10 @@ class _SiteLoop:
         else:
             if not await self._participation.answer_assignment(assignment, trainer, deadline=deadline):
                 return
-            await self._check_calibration(federation, trainer)
+            if trainer.label_checker.withheld_tasks is not None:
+                self._withheld_tasks = trainer.label_checker.withheld_tasks
+            await self._register_label_counts(federation)
         self._handled_round = assignment.round_number
-
-    async def _check_calibration(self, federation: FederationResponse, trainer: SiteTrainer) -> None:
-        assert self._store.loaded is not None
-        await self._calibration.check_version(trainer, federation.tasks, self._store.loaded)
-        await self._register_label_counts(federation)
 
     async def _prepare_trainer(self, federation: FederationResponse) -> SiteTrainer:
         """Apply the current policy and data, and register the label counts if the coordinator has others."""
@@ -310,9 +307,18 @@ class _SiteLoop:
     async def _register_label_counts(self, federation: FederationResponse) -> None:
         if (admission := self._trainers.admission) is None:
             return
-        self._recorder.set_excluded_tasks(admission.explanations)
+        withheld_tasks = self._withheld_tasks
+        if withheld_tasks is None:
+            tasks = site_api.list_withheld_tasks(self._registration.excluded_tasks)
+            withheld_tasks = dict.fromkeys(
+                tasks, "its labels contradicted the median site's before the restart"
+            )
+        withheld_tasks = {
+            task: text for task, text in withheld_tasks.items() if task in admission.label_counts
+        }
+        self._recorder.set_excluded_tasks(admission.explanations | withheld_tasks)
         self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
-        registration = self._calibration.create_registration(admission)
+        registration = admission.registration
         # Only a task that is withdrawn with a reason stops counting toward its quorum.
         withdrawn_tasks = {
             task: ExclusionReason.NOT_ALLOWED
@@ -321,7 +327,9 @@ class _SiteLoop:
         }
         registration = replace(
             registration,
-            excluded_tasks=registration.excluded_tasks | withdrawn_tasks,
+            excluded_tasks=registration.excluded_tasks
+            | dict.fromkeys(withheld_tasks, ExclusionReason.CONTRADICTING_LABELS)
+            | withdrawn_tasks,
             checked_tasks=tuple(task for task in federation.added_tasks if task in self._admission_tasks),
         )
         spending = self._ledger_file.get_spending()

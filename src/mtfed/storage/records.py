@@ -32,7 +32,7 @@ from mtfed.protocol.masking import NoiseScope
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import BudgetSpending, ExclusionReason, MiscalibratedTasks
+from mtfed.protocol.site_api import BudgetSpending, ExclusionReason
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -172,7 +172,8 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     masked_only_tasks: tuple[Name, ...] = ()
     checked_tasks: tuple[Name, ...] = ()
     """The `SettingsRecord.added_tasks` whose labels the site has looked for. It may have any other."""
-    miscalibrated_tasks: MiscalibratedTasks = {}
+    miscalibrated_tasks: dict[Name, str] = {}
+    """Stored records of release 0.4.3 or earlier have it. Nothing reads it."""
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     is_revoked: bool = False
@@ -261,9 +262,6 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
             noisy_counts={task: count for task, count in self.noisy_counts.items() if task in tasks},
             excluded_tasks={task: reason for task, reason in self.excluded_tasks.items() if task in tasks},
             masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in tasks),
-            miscalibrated_tasks={
-                task: flag for task, flag in self.miscalibrated_tasks.items() if task in tasks
-            },
         )
 
     def mark_revoked(self) -> Self:

@@ -53,6 +53,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         extra_fields={
             task: fields for task, fields in get_directive(plan).extra_fields.items() if task in shares
         },
+        label_checks=get_directive(plan).label_checks,
         shares_validation_noise=plan.masking is not None,
         is_last_round_unread=plan.is_last_round_unread,
     )

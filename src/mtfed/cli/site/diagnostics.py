@@ -74,8 +74,6 @@ def show_status(
         print_line(f"Task {task} is left out: {explanation}.")
     for task, explanation in status.masked_only_tasks.items():
         print_line(f"Task {task} trains only in masked rounds: {explanation}.")
-    for task, explanation in status.miscalibrated_tasks.items():
-        print_line(f"Task {task} is miscalibrated: {explanation}.", style="yellow")
     if status.blocking_error:
         print_line(f"Problem: {status.blocking_error}", style="red")
     if status.coordinator_error:

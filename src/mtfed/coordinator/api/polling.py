@@ -87,7 +87,6 @@ class Polling:
             budget_spending=registered.budget_spending,
             label_counts=registered.label_counts,
             excluded_tasks=registered.excluded_tasks,
-            miscalibrated_tasks=registered.miscalibrated_tasks,
             noise_scope=registered.noise_scope,
             allows_reduced_encoder_noise=registered.allows_reduced_encoder_noise,
             noisy_counts=registered.noisy_counts,

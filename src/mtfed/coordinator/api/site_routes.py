@@ -181,7 +181,6 @@ class SiteRoutes:
             label_counts=record.label_counts,
             excluded_tasks=record.excluded_tasks,
             masked_only_tasks=record.masked_only_tasks,
-            miscalibrated_tasks=record.miscalibrated_tasks,
             noise_scope=record.noise_scope,
             allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
             noisy_counts=record.noisy_counts,

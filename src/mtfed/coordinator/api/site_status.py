@@ -13,7 +13,7 @@ from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase, list_withheld_tasks
 from mtfed.storage.records import SiteRecord
 
 _DUPLICATE_ALERT_SECONDS = 3600.0
@@ -94,7 +94,6 @@ def list_site_statuses(
             | dict.fromkeys(unmasked_tasks, ExclusionReason.TOO_FEW_SUBJECTS),
             is_scaled_down=bool(receipt and receipt.summary.is_scaled_down),
             is_suspended=site.is_suspended,
-            miscalibrated_tasks=site.miscalibrated_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
             declined_round=decline.declined_round if decline else None,
@@ -212,12 +211,12 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         )
     flagged = defaultdict(list)
     for site in sites:
-        for task, direction in site.miscalibrated_tasks.items() if site.state == "enrolled" else ():
-            flagged[task, direction].append(site.site_id)
-    for (task, direction), site_ids in sorted(flagged.items()):
+        for task in list_withheld_tasks(site.excluded_tasks) if site.state == "enrolled" else ():
+            flagged[task].append(site.site_id)
+    for task, site_ids in sorted(flagged.items()):
         alerts.append(
-            f"the mean prediction of task {task} is {direction.replace('_', ' ')} at sites: "
-            f"{format_names(site_ids)}. Check that they define the label as the others do; "
-            "`mtfed site export` adapts the head to each"
+            f"sites withhold task {task}, because their labels contradict the median site's: "
+            f"{format_names(site_ids)}. Have them run `mtfed site status` and correct the labels; they count "
+            "toward the quorum meanwhile"
         )
     return alerts

@@ -90,7 +90,6 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             noisy_counts=request.noisy_counts,
             excluded_tasks=request.excluded_tasks,
             masked_only_tasks=tuple(request.label_counts.keys() & request.masked_only_tasks),
-            miscalibrated_tasks=request.miscalibrated_tasks,
         ).select_tasks(settings.settings.tasks)
         site = replace(
             site.replace_label_counts(kept.label_counts | sent.label_counts),
@@ -98,7 +97,6 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             excluded_tasks=kept.excluded_tasks | sent.excluded_tasks,
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
             checked_tasks=tuple(sorted(settings.settings.tasks.keys() & request.checked_tasks)),
-            miscalibrated_tasks=sent.miscalibrated_tasks,
             noise_scope=request.noise_scope,
             allows_reduced_encoder_noise=request.allows_reduced_encoder_noise,
         )

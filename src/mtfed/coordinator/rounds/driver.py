@@ -37,6 +37,7 @@ from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import FormatError, MtfedError, RefusalReason, UnavailableError
 from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.site_api import list_withheld_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import COMMAND_COUNT_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -181,6 +182,7 @@ class RoundDriver:
                     site.masked_only_tasks,
                     site.allows_reduced_encoder_noise,
                     site.select_noisy_counts(),
+                    list_withheld_tasks(site.excluded_tasks),
                 )
                 for site_id, site in view.sites.items()
             },

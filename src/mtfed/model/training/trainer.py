@@ -3,7 +3,7 @@
 import numpy as np
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.encoders.encoder import load_encoder, seed_generators
+from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
 from mtfed.model.training.cross_validation import cross_validate_task
 from mtfed.model.training.local_round import LocalRound, RoundContext
@@ -57,6 +57,10 @@ class LocalTrainer:
         self._reports_metrics = reports_metrics
         self._budget = budget
         self._cross_validation_sums: dict[str, tuple[float, float, float]] = {}
+
+    @property
+    def encoder(self) -> Encoder:
+        return self._encoder
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
         """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""

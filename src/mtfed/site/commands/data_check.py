@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from mtfed.data.meds.directory import list_task_directories
 from mtfed.protocol.errors import ConfigurationError, MtfedError
-from mtfed.protocol.site_api import ExclusionReason, FederationResponse
+from mtfed.protocol.site_api import ExclusionReason, FederationResponse, list_withheld_tasks
 from mtfed.site.commands.check_result import CheckResult
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
@@ -36,6 +36,13 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
             fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
+    for task in list_withheld_tasks(federation.excluded_tasks):
+        detail = (
+            f"task {task} is withheld: in the site's last round, its labels contradicted the median site's"
+        )
+        yield CheckResult(
+            "data", "warning", detail, f"correct labels/{task}/; `mtfed site status` has the figures"
+        )
     for task, explanation in data.admission.masked_only_tasks.items():
         yield CheckResult("data", "ok", f"task {task} trains only in masked rounds: {explanation}")
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.

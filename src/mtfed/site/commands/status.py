@@ -41,7 +41,6 @@ class LocalStatus(Struct, frozen=True, kw_only=True):
     blocking_error: str | None = field(name="problem")
     excluded_tasks: dict[str, str]
     masked_only_tasks: dict[str, str]
-    miscalibrated_tasks: dict[str, str]
     privacy_budget: BudgetStatus | None
     rounds: tuple[RoundExplanation, ...]
     """The last rounds that the site took part in, newest first."""
@@ -86,7 +85,6 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         blocking_error=blocking_error,
         excluded_tasks=activity.excluded_tasks,
         masked_only_tasks=activity.masked_only_tasks,
-        miscalibrated_tasks=activity.miscalibrated_tasks,
         privacy_budget=get_budget_status(state, budget, federation) if budget else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
     )

@@ -35,6 +35,7 @@ from mtfed.site.privacy_ledger import (
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
+from mtfed.tasks.statistics import Doubles
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
 
@@ -184,6 +185,7 @@ class SiteTrainer:
         with translate_errors(DeclineReason.MODEL_MISMATCH):
             from mtfed.model.training.budget_release import BudgetRelease  # Imports PyTorch.
             from mtfed.model.training.trainer import LocalTrainer
+            from mtfed.site.rounds.label_check import TABLE_COST_FRACTION, LabelChecker
 
             budget = (
                 None
@@ -191,8 +193,8 @@ class SiteTrainer:
                 else BudgetRelease(
                     data.dataset.training,
                     subject_counts=data.admission.noisy_counts,
-                    release_sums=data.ledger.release_sums,
-                    release_cost=data.ledger.budget.round_cost,
+                    release_sums=self._release_sums,
+                    release_cost=(1 - TABLE_COST_FRACTION) * data.ledger.budget.round_cost,
                 )
             )
             self._trainer = LocalTrainer(
@@ -204,6 +206,16 @@ class SiteTrainer:
                 budget=budget,
                 device=configuration.resources.device,
             )
+            self.label_checker = LabelChecker(
+                self._trainer.encoder,
+                data.dataset.training,
+                configuration.policy,
+                data.ledger,
+                secret_seed=data.secret_seed,
+            )
+
+    def _release_sums(self, sums: Doubles) -> Doubles:
+        return self.label_checker.release_sums(sums)
 
     def run_round(
         self,
@@ -229,7 +241,19 @@ class SiteTrainer:
         from mtfed.model.training.local_round import LocalRound
         from mtfed.model.training.optimizer import compute_largest_step_sum
 
-        assigned_weights = assignment.directive.loss_weights
+        torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
+        with translate_errors(DeclineReason.TRAINING_ERROR):
+            withheld_tasks = self.label_checker.check_labels(
+                base, assignment, self._label_counts, report_progress
+            )
+        assigned_weights = {
+            task: weight
+            for task, weight in assignment.directive.loss_weights.items()
+            if task not in withheld_tasks
+        }
+        if withheld_tasks and not assigned_weights:
+            message = f"the site withholds its assigned tasks {sorted(withheld_tasks)}"
+            raise DeclineError(DeclineReason.CONTRADICTING_LABELS, message)
         protected_tasks = self._list_protected_tasks(assignment)
         masked_only_tasks = set(self.data.admission.masked_only_tasks)
         tasks = self._label_counts.keys() - (masked_only_tasks - protected_tasks)
@@ -266,12 +290,12 @@ class SiteTrainer:
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
         )
-        torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
                 check_trained_encoder(self.definition, base.encoder)
                 self._is_encoder_checked = True
             result = self._trainer.train_round(inputs)
+            self.label_checker.add_votes(assignment, result.tasks)
             step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
             noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
             largest_rms = max(noise_rms + step_sum, compute_delta_limit(assignment))

@@ -1,0 +1,23 @@
+"""What a site needs to compare its labels with those of the median site. See docs/validation.md."""
+
+from mtfed.protocol.base import Count, Finite, Struct
+
+
+class LabelReference(Struct, frozen=True, kw_only=True):
+    """The medians of a task's sites, one vote each. A median of too few votes is None."""
+
+    head_version: Count
+    """The `HeadRecord.changed_version` of the head that the sites scored."""
+    log_odds: Finite | None = None
+    """Of a positive label."""
+    log_odds_ratio: Finite | None = None
+    """Between a high label and a high prediction."""
+
+
+class LabelCheck(Struct, frozen=True, kw_only=True):
+    """One task's part of a round."""
+
+    head_version: Count
+    """That of the round's base version."""
+    collects_votes: bool
+    reference: LabelReference | None

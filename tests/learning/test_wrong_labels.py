@@ -1,0 +1,104 @@
+"""A site whose labels contradict the median site's withholds that task."""
+
+import numpy as np
+import pytest
+
+from benchmarks.wrong_labels import invert_labels
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.label_counts import count_tables
+from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.label_checks import LabelCheck, LabelReference
+from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.tasks import create_task_type
+from tests.learning.cohort import TASKS, Cohort, create_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+FAULTY_ID = "site-0"
+"""It is the largest of 7, with 27% of the labels."""
+
+
+@pytest.fixture(scope="module")
+def sites():
+    return Cohort(3000, seed=1).split_sites(7)
+
+
+def invert_task(dataset, task):
+    return invert_labels(dataset, task, is_binary=TASKS[task].type == "binary")
+
+
+def run_rounds(federation, round_count):
+    """Return every pair of a site and a task that was withheld."""
+    pairs = set()
+    for _ in range(round_count):
+        federation.run_round()
+        pairs |= {(site_id, task) for site_id, tasks in federation.withheld_tasks.items() for task in tasks}
+    return pairs
+
+
+def finish_cycle(federation):
+    pairs = run_rounds(federation, 1)
+    while not federation.state.cycle.has_ended:
+        pairs |= run_rounds(federation, 1)
+    return pairs
+
+
+def score_model(federation):
+    cohort = Cohort(4000, seed=2)
+    return cohort.compute_scores(cohort.compute_outputs(federation))
+
+
+def test_inverted_labels_from_the_first_round_cost_little_and_change_no_quorum(sites, tmp_path):
+    faulty_site = invert_task(invert_task(sites[FAULTY_ID], "common"), "days")
+    correct, faulty = (
+        create_federation(tmp_path, sites | change) for change in ({}, {FAULTY_ID: faulty_site})
+    )
+    assert finish_cycle(correct) == set()
+    assert finish_cycle(faulty) == {(FAULTY_ID, "common"), (FAULTY_ID, "days")}
+    assert np.all((score_model(faulty) > score_model(correct) - 0.02)[[0, 2, 3]])
+    heads = faulty.manifest.heads
+    assert FAULTY_ID in heads["hourly"].site_weights.keys() - heads["common"].site_weights.keys()
+    assert heads["common"].quorum == 5 and not heads["common"].is_stale
+    assert faulty.run_round(absent_sites={"site-1", "site-2"}).heads["common"].is_stale
+
+
+def test_labels_that_a_majority_changes_become_the_reference(sites, tmp_path):
+    federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]})
+    run_rounds(federation, 2)
+    for site_id in list(sites)[2:]:
+        federation.set_dataset(site_id, invert_task(sites[site_id], "common"))
+    with pytest.raises(RoundRefusedError, match="2 of 7 sites delivered"):
+        federation.run_round()
+    assert len(federation.run_round().heads["common"].site_weights) == 7
+    assert federation.state.label_references["common"].log_odds > 0
+
+
+def test_a_site_with_a_privacy_budget_withholds_at_no_further_cost(sites, tmp_path):
+    federation = create_federation(tmp_path, sites)
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=8))
+    federation.set_dataset(FAULTY_ID, invert_task(sites[FAULTY_ID], "common"), policy)
+    federation.set_dataset("site-1", sites["site-1"], policy)
+    assert run_rounds(federation, 8) == {(FAULTY_ID, "common")}
+    assert FAULTY_ID in federation.manifest.heads["hourly"].site_weights
+
+
+def test_one_subject_adds_one_count_to_each_table_under_a_budget(sites, tmp_path):
+    federation, cohort = create_federation(tmp_path, sites), Cohort(30, seed=3)
+    run_rounds(federation, 2)
+    encoder = load_encoder(federation.definition, device="cpu")
+    task_types = {task: create_task_type(settings) for task, settings in TASKS.items()}
+    check = LabelCheck(
+        head_version=2, collects_votes=True, reference=LabelReference(head_version=1, log_odds=-1.5)
+    )
+    tables = [
+        count_tables(
+            encoder,
+            federation.model,
+            cohort._select_rows(cohort.dataset.subject_ids != subject_id),
+            task_types,
+            dict.fromkeys(TASKS, check),
+            key=bytes(32),
+        )
+        for subject_id in range(-1, 30)
+    ]
+    assert np.all(np.abs(tables[0] - tables[1:]).sum(2) == 1)
