@@ -273,6 +273,11 @@ async def create_cluster(directory, replica_count, *, has_relays=False):
         yield cluster
 
 
+def run_stopped_member(replica, **options):
+    """Return a context manager that runs the replica's etcd without its supervisor."""
+    return EtcdLauncher(replica.paths, replica.configuration, replica.disk.etcd_directory).start(options)
+
+
 async def retry_until_available(operation):
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while True:

@@ -34,7 +34,7 @@ def overwrite_log_records(directory):
 
 def tear_log(directory):
     """Leave what a power loss leaves of an unflushed 2 kB record: its first sector."""
-    *_, last_record = _iterate_records(find_log(directory))
+    *_, last_record = _iterate_records([find_log(directory)])
     offset = last_record.end_offset
     frame = (2048).to_bytes(8, "little") + b"\x08\x02\x10\x81\x82\x83\x04\x1a\xf6\x0f" + b"\x55" * 2038
     overwrite_bytes(find_log(directory), offset, frame[: (offset + 32) // 512 * 512 + 512 - offset])

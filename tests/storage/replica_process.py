@@ -67,8 +67,8 @@ def limit_file_size(size):
 def fail_log_reads(error_number):
     """Make this process's reads of the log fail as on a bad sector or inode."""
 
-    def read_records(segment):
-        raise OSError(error_number, os.strerror(error_number), str(segment))
+    def read_records(segments):
+        raise OSError(error_number, os.strerror(error_number), str(segments[0]))
 
     wal._iterate_records = read_records
 

@@ -6,6 +6,9 @@ import pytest
 
 from mtfed.storage.etcd.binary import read_version, require_etcd
 from mtfed.storage.etcd.maintenance import fetch_cluster_version
+from mtfed.storage.etcd.output import EtcdOutput
+from tests.storage.cluster import run_stopped_member
+from tests.storage.corruption import find_log
 
 
 def install_failing_etcd(directory, monkeypatch, *, version, line=""):
@@ -53,9 +56,10 @@ async def test_an_incompatible_etcd_removes_no_voter(cluster, tmp_path, monkeypa
     while await fetch_cluster_version(survivor.gateway) in ("not_decided", "3.0.0"):
         await asyncio.sleep(0.1)
     replica.wipe_disk()
-    install_failing_etcd(tmp_path, monkeypatch, version="3.99.0")
+    version = "3.7.1" if read_version(require_etcd()) < (3, 6) else "3.5.30"
+    install_failing_etcd(tmp_path, monkeypatch, version=version)
     replica.start()
-    await cluster.wait_for_log(replica, "is etcd 3.99.0, but the cluster's data needs etcd 3.")
+    await cluster.wait_for_log(replica, f"is etcd {version}, but the cluster's data needs etcd 3.")
     assert await cluster.list_members(survivor) == members
 
 
@@ -71,3 +75,34 @@ async def test_an_unknown_fatal_line_keeps_the_data(cluster, tmp_path, monkeypat
     assert "a new failure" in replica.read_log()
     await cluster.start(replica)
     assert await replica.fetch_member_id() == member_id
+
+
+@pytest.mark.parametrize("new_cluster", [1], indirect=True)
+async def test_a_segment_that_etcd_cannot_open_is_not_corrupt(cluster):
+    (replica,) = cluster.replicas
+    replica.kill()
+    segment = find_log(replica.disk.etcd_directory)
+    segment.unlink()
+    segment.symlink_to(segment)  # Unlike a file's mode, this also stops root.
+    async with run_stopped_member(replica) as process:
+        await process.exited
+    assert ".wal: too many levels of symbolic links" in process.output.describe_exit()
+    assert not process.output.has_unusable_data
+
+
+@pytest.mark.parametrize(
+    ("message", "error", "is_corrupt"),
+    [
+        ("failed to purge wal file", "open /my data/member/wal: stale file handle", False),
+        ("failed to purge snap file", "open /my data/member/snap: operation not permitted", False),
+        ("failed to recover v3 backend from snapshot", "(open /data/member/snap: stale file handle)", False),
+        ("discovery failed", "mkdir /mnt/wal: stale file handle", False),
+        ("discovery failed", "read /my data/member/wal/0-0.wal: input/output error", True),
+        ("failed to open WAL", "wal: file not found", True),
+        ("failed to open WAL", "[openAtIndex] selectWALFiles failed: wal: file not found", True),
+    ],
+)
+def test_the_cause_of_a_path_error_decides_whether_the_data_is_corrupt(message, error, is_corrupt):
+    output = EtcdOutput()
+    output.add_line(f'{{"level":"fatal","msg":"{message}","error":"{error}"}}')
+    assert output.has_unusable_data == is_corrupt

@@ -1,6 +1,7 @@
 """Finds a supported etcd executable."""
 
 import functools
+import math
 import os
 import re
 import shutil
@@ -10,9 +11,12 @@ from pathlib import Path
 
 from mtfed.protocol.errors import ConfigurationError
 
-MINIMUM_VERSION = (3, 5, 30)
+MINIMUM_PATCH_VERSIONS = {(3, 5): 30, (3, 6): 11, (3, 7): 1}
+"""By minor version, as in scripts/install_etcd. Before 3.5.28 and 3.6.9 a paused member serves stale reads.
+So does the first prerelease of 3.7.0. After 3.7 etcd drops the files that `find_snapshot_index` lists."""
 _ADVICE = (
-    "Replication needs etcd 3.5.30 or newer. Run `make setup` in the mtfed checkout,"
+    "Replication needs etcd 3.5 from 3.5.30, 3.6 from 3.6.11, or 3.7 from 3.7.1."
+    " Run `make setup` in the mtfed checkout,"
     " `brew install etcd` (macOS), or unpack a release of the etcd project. Then put etcd on PATH,"
     " or set MTFED_ETCD to its path."
 )
@@ -21,7 +25,7 @@ _ADVICE = (
 def find_etcd() -> Path | None:
     """Return MTFED_ETCD, the etcd beside the Python interpreter or the one on PATH, in that order.
 
-    Raise `ConfigurationError` if that executable is too old or does not run.
+    Raise `ConfigurationError` if that executable has an unsupported version or does not run.
     """
     name = (
         os.environ.get("MTFED_ETCD")
@@ -31,7 +35,8 @@ def find_etcd() -> Path | None:
     if name is None:
         return None
     executable = Path(name).absolute()
-    if read_version(executable) < MINIMUM_VERSION:
+    major, minor, patch = read_version(executable)
+    if patch < MINIMUM_PATCH_VERSIONS.get((major, minor), math.inf):
         raise ConfigurationError(f"{_describe_executable(executable)}. {_ADVICE}")
     return executable
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Collection, Iterator
@@ -11,7 +12,7 @@ from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError
 from mtfed.storage.blobs import TEMPORARY_DIRECTORY_NAME
 from mtfed.storage.etcd.database import DatabaseState, verify_database
-from mtfed.storage.etcd.wal import LogState, find_snapshot_index, read_log_state
+from mtfed.storage.etcd.wal import LogState, read_log_state
 from mtfed.storage.files import (
     create_directory,
     is_corruption_error,
@@ -23,6 +24,7 @@ from mtfed.storage.files import (
 
 _MARKER_CONTENTS = b"format_version = 1\n"
 _TOKEN_SIZE = 16
+_SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})")
 
 
 class MemberDisk:
@@ -46,11 +48,21 @@ class MemberDisk:
         self._blob_marker = paths.blob_directory / TEMPORARY_DIRECTORY_NAME
         """Only a start or a catch-up creates it, so it shows a blob directory that was emptied by itself."""
         self._had_blob_marker = False
+        self._orphaned_snapshots: set[tuple[int, int]] = set()
+        """The files of `_list_snapshot_files` that had no record in the log when it was last read."""
 
     def read_log(self) -> LogState | None:
-        """Return the state of the log, or None if the member cannot start from it."""
+        """Return the state of the log, or None if the member cannot start from it.
+
+        Raise `FormatError` if it is corrupt.
+        """
         with self._translate_read_errors():
-            return None if self.rejoin_marker.exists() else read_log_state(self.etcd_directory)
+            log = None if self.rejoin_marker.exists() else read_log_state(self.etcd_directory)
+            snapshot_index = log.snapshot_index if log else 0
+            self._orphaned_snapshots = {
+                item for item in self._list_snapshot_files() if item[0] > snapshot_index
+            }
+            return log
 
     def verify_database(self, digest_revisions: Collection[int] = ()) -> DatabaseState:
         """Raise `FormatError` if the stopped member's database is corrupt."""
@@ -64,7 +76,7 @@ class MemberDisk:
         """
         received_path = self.database_path.with_name(f"{log.snapshot_index:016x}.snap.db")
         with self._translate_read_errors():
-            if database.applied_index < log.snapshot_index <= log.commit_index and not received_path.exists():
+            if database.applied_index < log.snapshot_index and not received_path.exists():
                 raise FormatError(f"the database of the snapshot at index {log.snapshot_index} is missing")
 
     def find_database_inode(self) -> int | None:
@@ -113,10 +125,23 @@ class MemberDisk:
             synchronize_path(self.database_path.parent)
 
     def find_snapshot_index(self) -> int:
+        """Return the `LogState.snapshot_index` of a member that has started since `read_log`.
+
+        A running etcd records each file in its log or exits, so the file's name saves reading the log.
+        """
         try:
-            return find_snapshot_index(self.etcd_directory)
+            return max(self._list_snapshot_files() - self._orphaned_snapshots, default=(0, 0))[0]
         except OSError as error:
             raise StorageError(f"cannot list the snapshots of {self.etcd_directory}: {error}") from error
+
+    def _list_snapshot_files(self) -> set[tuple[int, int]]:
+        """Return each one's log index and modification time. etcd may write an index again."""
+        files = set()
+        for path in self.database_path.parent.glob("*.snap"):
+            if match := _SNAPSHOT_NAME.match(path.name):
+                with contextlib.suppress(FileNotFoundError):  # etcd purges old ones.
+                    files.add((int(match[1], 16), path.stat().st_mtime_ns))
+        return files
 
     def reset_token(self) -> None:
         """Accept the current disk, whose log is about to be examined, by writing a random token to it."""

@@ -8,11 +8,15 @@ import re
 _FATAL_LINE = re.compile(r'"level":"(fatal|panic)"|^panic: |^fatal error: |permanently removed')
 _UNUSABLE_DATA = re.compile(
     "permanently removed"
-    "|crc mismatch|proto: |unexpected EOF|(?:wal|walpb|snap): |is out of range"  # The log and its snapshots.
+    "|crc mismatch|proto: |unexpected EOF|(?<![/.])(?:wal|walpb|snap): |is out of range"  # The log.
     "|invalid database|checksum error|file size too small|failed to get all reachable pages"  # bbolt.
-    r"|(?:read|open|stat) \S+: (?:input/output error|bad message|structure needs cleaning)"
     "|failed to unmarshal|failed to recover (?:v3 backend )?from snapshot"
     "|'put' with an unexpected smaller revision|range failed to find revision pair"
+)
+_PATH_ERROR = re.compile(r'/member/(?:wal|snap)[^":]*: ')
+"""Go's `PathError`. Its cause decides, whatever message wraps it and whatever its path contains."""
+_UNREADABLE_PATH = re.compile(
+    r'(?:read|readdirent|open|stat) [^"]+: (?:input/output error|bad message|structure needs cleaning)'
 )
 _STORAGE_FRAME = re.compile(r"go\.etcd\.io/(bbolt|etcd/\S*/(wal|mvcc))[./]")
 _RESOURCE_FAILURE = re.compile(
@@ -58,6 +62,8 @@ class EtcdOutput:
         """Whether etcd exited because its data is corrupt or belongs to a removed member."""
         if self._resource_failure or _ENVIRONMENT_FAILURE.search(self._fatal_line):
             return False
+        if _PATH_ERROR.search(self._fatal_line):
+            return _UNREADABLE_PATH.search(self._fatal_line) is not None
         return self._has_crashed_in_storage or _UNUSABLE_DATA.search(self._fatal_line) is not None
 
     @property

@@ -5,23 +5,22 @@ protobuf `Record` (type, running CRC-32C, data), and padding to a multiple of 8 
 """
 
 import enum
-import re
 import struct
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import google_crc32c
 from google.protobuf.message import DecodeError
-from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
+from mtfed.protocol.errors import FormatError
 from mtfed.storage.etcd import wal_messages
 from mtfed.storage.files import read_range, write_atomically
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
-_SNAPSHOT_NAME = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})")
+_SECTOR_SIZE = 512
 
 
 class _RecordType(enum.IntEnum):
@@ -65,17 +64,16 @@ class LogState(Struct, frozen=True, kw_only=True):
 
 
 def read_log_state(etcd_directory: Path) -> LogState | None:
-    """Describe the log up to its first torn or corrupt record, or return None if it has no entry."""
+    """Describe the log without a torn last record, or return None if it has no entry.
+
+    Raise `FormatError` if a record since the newest snapshot is corrupt.
+    """
     segments = _list_segments(etcd_directory)
-    # A new segment has no entry until the next write, so the last entry may be in the one before it.
-    log = _summarize_segments(segments[-1:]) or _summarize_segments(segments[-2:])
-    snapshot_index, snapshot_term = _find_snapshot(etcd_directory)
-    return log and replace(log, snapshot_index=snapshot_index, snapshot_term=snapshot_term)
-
-
-def find_snapshot_index(etcd_directory: Path) -> int:
-    """Return the log index of the newest snapshot, or 0. A running member may be read too."""
-    return _find_snapshot(etcd_directory)[0]
+    log = None
+    for count in range(1, len(segments) + 1):
+        if (log := _summarize_segments(segments[-count:])) and log.snapshot_index:
+            break
+    return log
 
 
 def find_entry_term(etcd_directory: Path, index: int) -> int | None:
@@ -98,12 +96,13 @@ def read_committed_entries(etcd_directory: Path, after_index: int) -> list[bytes
 
     etcd sends no follower an entry from before the snapshot with which it has started, but keeps their files.
     """
-    snapshot_index, snapshot_term = _find_snapshot(etcd_directory)
+    if (log := read_log_state(etcd_directory)) is None:
+        return []
     entries = [
-        item for item in _list_entries(etcd_directory) if after_index < item.log_index <= snapshot_index
+        item for item in _list_entries(etcd_directory) if after_index < item.log_index <= log.snapshot_index
     ]
     is_complete = (
-        entries and len(entries) == snapshot_index - after_index and entries[-1].term == snapshot_term
+        entries and len(entries) == log.snapshot_index - after_index and entries[-1].term == log.snapshot_term
     )
     return [entry.data for entry in entries] if is_complete else []
 
@@ -111,11 +110,7 @@ def read_committed_entries(etcd_directory: Path, after_index: int) -> list[bytes
 def append_committed_entries(etcd_directory: Path, log: LogState, entry_data: Sequence[bytes]) -> None:
     """Store the entries that follow `log.commit_index`, and commit them, as the running member would."""
     entries = list(map(_parse_entry, entry_data))
-    state = wal_messages.HardState()
-    for segment in _list_segments(etcd_directory):
-        for record in _iterate_records(segment):
-            if record.type == _RecordType.STATE:
-                state = wal_messages.HardState.FromString(record.data)
+    state = _read_hard_state(etcd_directory)
     if (term := max(log.current_term, entries[-1].term)) > state.term:
         state.term, state.vote = term, 0
     state.commit = entries[-1].log_index
@@ -130,31 +125,36 @@ def _parse_entry(data: bytes) -> _Entry:
     return _Entry(message.index, message.term, data)
 
 
+def _read_hard_state(etcd_directory: Path) -> Any:
+    data = b""
+    for record in _iterate_records(_list_segments(etcd_directory)):
+        if record.type == _RecordType.STATE:
+            data = record.data
+    return wal_messages.HardState.FromString(data)
+
+
 def _list_entries(etcd_directory: Path) -> list[_Entry]:
     """Return the consecutive entries at the end of the log."""
     entries: list[_Entry] = []
-    crc = 0
-    for segment in _list_segments(etcd_directory):
-        for record in _iterate_records(segment):
-            if record.type == _RecordType.ENTRY:
-                entry = _parse_entry(record.data)
-                while entries and entries[-1].log_index != entry.log_index - 1:
-                    entries.pop()
-                entries.append(entry)
-            elif record.type == _RecordType.SNAPSHOT:
-                snapshot = wal_messages.Snapshot.FromString(record.data)
-                if not any(item[:2] == (snapshot.index, snapshot.term) for item in reversed(entries)):
-                    entries.clear()  # The leader's snapshot has replaced the log.
-            elif record.type == _RecordType.CRC and record.crc != crc:
-                entries.clear()  # The previous segment is corrupt.
-            crc = record.crc
+    commit_index = _read_hard_state(etcd_directory).commit
+    for record in _iterate_records(_list_segments(etcd_directory)):
+        if record.type == _RecordType.ENTRY:
+            entry = _parse_entry(record.data)
+            while entries and entries[-1].log_index != entry.log_index - 1:
+                entries.pop()
+            entries.append(entry)
+        elif record.type == _RecordType.SNAPSHOT:
+            snapshot = wal_messages.Snapshot.FromString(record.data)
+            position = (snapshot.index, snapshot.term)
+            if snapshot.index <= commit_index and not any(item[:2] == position for item in reversed(entries)):
+                entries.clear()  # The leader's snapshot has replaced the log.
     return entries
 
 
 def _append_records(etcd_directory: Path, records: Iterable[tuple[_RecordType, bytes]]) -> None:
     """Append atomically and durably to the log of a stopped member."""
     segment = _list_segments(etcd_directory)[-1]
-    *_, last_record = _iterate_records(segment)
+    *_, last_record = _iterate_records([segment])
     parts, crc = [read_range(segment, 0, last_record.end_offset)], last_record.crc
     for record_type, data in records:
         crc = google_crc32c.extend(crc, data)
@@ -165,13 +165,6 @@ def _append_records(etcd_directory: Path, records: Iterable[tuple[_RecordType, b
     write_atomically(segment, parts)
 
 
-def _find_snapshot(etcd_directory: Path) -> tuple[int, int]:
-    """Return the index and the term of the newest snapshot, or zeros."""
-    paths = (etcd_directory / "member" / "snap").glob("*.snap")
-    matches = (_SNAPSHOT_NAME.match(path.name) for path in paths)
-    return max(((int(match[2], 16), int(match[1], 16)) for match in matches if match), default=(0, 0))
-
-
 def _list_segments(etcd_directory: Path) -> list[Path]:
     return sorted((etcd_directory / "member" / "wal").glob("*.wal"))
 
@@ -179,16 +172,18 @@ def _list_segments(etcd_directory: Path) -> list[Path]:
 def _summarize_segments(segments: list[Path]) -> LogState | None:
     latest: dict[int, bytes] = {}  # A later entry replaces all entries from its index on.
     snapshots = []
-    for segment in segments:
-        for record in _iterate_records(segment):
-            latest[record.type] = record.data
-            if record.type == _RecordType.SNAPSHOT:
-                snapshots.append(wal_messages.Snapshot.FromString(record.data))
+    for record in _iterate_records(segments):
+        latest[record.type] = record.data
+        if record.type == _RecordType.SNAPSHOT:
+            snapshots.append(wal_messages.Snapshot.FromString(record.data))
     entry = wal_messages.Entry.FromString(latest.get(_RecordType.ENTRY, b""))
     state = wal_messages.HardState.FromString(latest.get(_RecordType.STATE, b""))
-    # A snapshot from the leader ends the log, but etcd uses it only once the hard state covers it.
-    ends = [entry, *(snapshot for snapshot in snapshots if snapshot.index <= state.commit)]
-    last_index, last_term = max((end.index, end.term) for end in ends)
+    # As etcd's `ValidSnapshotEntries`. A crash can leave a `.snap` file without such a record.
+    snapshot_index, snapshot_term = max(
+        ((item.index, item.term) for item in snapshots if item.index <= state.commit), default=(0, 0)
+    )
+    # A snapshot from the leader ends the log.
+    last_index, last_term = max((entry.index, entry.term), (snapshot_index, snapshot_term))
     if last_index == 0 or _RecordType.METADATA not in latest:
         return None
     metadata = wal_messages.Metadata.FromString(latest[_RecordType.METADATA])
@@ -199,24 +194,56 @@ def _summarize_segments(segments: list[Path]) -> LogState | None:
         current_term=max(state.term, last_term),
         last_term=last_term,
         last_index=last_index,
+        snapshot_index=snapshot_index,
+        snapshot_term=snapshot_term,
     )
 
 
-def _iterate_records(segment: Path) -> Iterator[_Record]:
+def _iterate_records(segments: Sequence[Path]) -> Iterator[_Record]:
+    """Decode the log's last `segments` as etcd's `decodeRecord`, and raise `FormatError` where it fails."""
+    crc = None
+    for segment in segments:
+        for offset, frame, size in _iterate_frames(segment):
+            record = _decode_record(frame[:size], crc) if len(frame) >= size else None
+            if record is not None:
+                crc = record.crc
+                yield _Record(record.type, record.crc, record.data, offset + _FRAME_HEADER.size + len(frame))
+            elif segment == segments[-1] and (len(frame) < size or _has_zeroed_sector(frame, offset)):
+                return
+            else:
+                raise FormatError(f"the record at byte {offset} of {segment} is corrupt")
+
+
+def _iterate_frames(segment: Path) -> Iterator[tuple[int, bytes, int]]:
+    """Yield each frame's offset, its padded record (empty if it exceeds the file) and the record's size."""
     file_size = segment.stat().st_size
-    offset = crc = 0
     with segment.open("rb") as file:
+        offset = 0
         while offset + _FRAME_HEADER.size <= file_size:
-            size = _FRAME_HEADER.unpack(file.read(_FRAME_HEADER.size))[0] & ((1 << _LENGTH_BITS) - 1)
-            padded_size = size + -size % 8
-            offset += _FRAME_HEADER.size + padded_size
-            if size == 0 or offset > file_size:  # Zeros follow the last record of a preallocated segment.
+            (header,) = _FRAME_HEADER.unpack(file.read(_FRAME_HEADER.size))
+            if header == 0:  # Zeros follow the last record of a preallocated segment.
                 return
-            try:
-                record = wal_messages.Record.FromString(file.read(padded_size)[:size])
-            except DecodeError:
-                return
-            crc = record.crc if record.type == _RecordType.CRC else google_crc32c.extend(crc, record.data)
-            if crc != record.crc or not record.HasField("type"):
-                return
-            yield _Record(record.type, record.crc, record.data, offset)
+            size = header & ((1 << _LENGTH_BITS) - 1)
+            padded_size = size + ((header >> _LENGTH_BITS) & 7 if header >> 63 else 0)
+            end_offset = offset + _FRAME_HEADER.size + padded_size
+            yield offset, file.read(padded_size) if end_offset <= file_size else b"", size
+            offset = end_offset
+
+
+def _decode_record(data: bytes, previous_crc: int | None) -> Any:
+    """Return None if the record is invalid. The first of a segment repeats the running checksum."""
+    try:
+        record = wal_messages.Record.FromString(data)
+    except DecodeError:
+        return None
+    if previous_crc is None:
+        return record if record.type == _RecordType.CRC else None
+    is_known_type = _RecordType.METADATA <= record.type <= _RecordType.SNAPSHOT
+    return record if is_known_type and record.crc == google_crc32c.extend(previous_crc, record.data) else None
+
+
+def _has_zeroed_sector(frame: bytes, frame_offset: int) -> bool:
+    """etcd's `isTornEntry`: a power loss leaves whole sectors of an unflushed record unwritten."""
+    first_start = -((frame_offset + _FRAME_HEADER.size) % _SECTOR_SIZE)
+    starts = range(first_start, len(frame), _SECTOR_SIZE)
+    return any(not any(frame[max(start, 0) : start + _SECTOR_SIZE]) for start in starts)
