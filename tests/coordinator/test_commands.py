@@ -3,22 +3,29 @@
 import asyncio
 import contextlib
 import functools
+import itertools
+import random
 import shutil
 import ssl
 
 import aiohttp
+import msgspec
 import pytest
 
 from mtfed.admin import client as client_module
 from mtfed.admin import rotation
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
-from mtfed.admin.invitations import write_invitations
-from mtfed.protocol import admin_api, listings
-from mtfed.protocol.base import encode
+from mtfed.admin.invitations import assign_paths, write_invitations
+from mtfed.admin.revocations import list_valid_invitations
+from mtfed.protocol import admin_api, commands, listings
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty
 from mtfed.protocol.errors import RequestError, UnavailableError
+from mtfed.protocol.site_api import Invitation
 from mtfed.site.commands.enrollment import enroll_site
+from mtfed.storage.records import LEADER_KEY
+from mtfed.storage.seed import get_sites
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
 
@@ -46,6 +53,10 @@ class FaultyNetwork:
             return response
 
         monkeypatch.setattr(client_module, "call_endpoint", send_request)
+
+    @property
+    def request_count(self):
+        return len(self._copies)
 
     async def deliver_copy(self, index=0):
         with contextlib.suppress(RequestError):
@@ -145,6 +156,87 @@ async def test_each_command_of_concurrent_administrators_takes_effect_once(start
     assert (await cluster.admin.get_status()).retraining_count == 30
 
 
+async def get_token_hashes(admin):
+    sites = get_sites(await admin.dump_metadata())
+    return {site_id: site.unused_token_hash for site_id, site in sites.items()}
+
+
+async def test_concurrent_invitations_of_distinct_sites_need_one_request_each(start_cluster, monkeypatch):
+    cluster = await start_cluster(replica_count=3)
+    await cluster.wait_until_ready()
+    network = FaultyNetwork(monkeypatch, admin_api.INVITE)
+
+    async def invite_sites(index, replica):
+        async with AdminClient(cluster.admin_directory, urls=[replica.url]) as admin:
+            return [await admin.invite_site(f"site-{index}-{number}") for number in range(3)]
+
+    batches = await asyncio.gather(*map(invite_sites, range(30), itertools.cycle(cluster.replicas.values())))
+    expected = {item.site_id: hash_bytes(item.token) for batch in batches for item in batch}
+    assert await get_token_hashes(cluster.admin) == expected
+    assert network.request_count == len(expected) == 90
+
+
+async def test_a_list_of_sites_is_invited_in_few_commands(start_cluster, monkeypatch, tmp_path):
+    admin, network = (await start_cluster()).admin, FaultyNetwork(monkeypatch, admin_api.INVITE)
+    paths = assign_paths((f"site-{index}" for index in range(250)), tmp_path / "output")
+    await write_invitations(admin, paths)
+    tokens = {
+        name: msgspec.json.decode(path.read_bytes(), type=Invitation).token for name, path in paths.items()
+    }
+    assert await get_token_hashes(admin) == {name: hash_bytes(token) for name, token in tokens.items()}
+    assert network.request_count == 3
+
+
+async def test_the_directory_records_the_last_of_concurrent_invitations_of_each_site(start_cluster):
+    cluster = await start_cluster()
+    site_ids = [f"site-{index}" for index in range(20)]
+
+    async def invite_sites(seed):
+        async with AdminClient(cluster.admin_directory) as admin:
+            await admin.invite_sites(random.Random(seed).sample(site_ids, 12))
+
+    await asyncio.gather(*map(invite_sites, range(12)))
+    directory = AdminDirectory(cluster.admin_directory)
+    records = list_valid_invitations(directory)
+    assert {item.site_id: item.token_hash for item in records} == await get_token_hashes(cluster.admin)
+    assert sum(1 + len(item.earlier_token_hashes) for item in records) == 12 * 12
+    assert len(list(directory.invitation_directory.iterdir())) == len(site_ids)
+
+
+COMMANDS = {
+    "invite": (admin_api.INVITE, lambda admin: admin.invite_sites(["a", "b"])),
+    "invite_one": (admin_api.INVITE, lambda admin: admin.invite_site("a")),
+    "revoke": (admin_api.REVOKE, lambda admin: admin.revoke_site("a")),
+    "pause": (admin_api.PAUSE, lambda admin: admin.pause_training()),
+    "retrain": (admin_api.RETRAIN, lambda admin: admin.request_retraining()),
+}
+
+
+async def test_a_later_command_cancels_an_interrupted_one(start_cluster, monkeypatch):
+    """The first delivery of the request follows the later command, and its client has not cancelled it."""
+    cluster = await start_cluster()
+    await cluster.admin.invite_site("a")
+    for interrupted, later in [
+        ("invite", "invite_one"),
+        ("invite", "revoke"),
+        ("invite", "pause"),
+        ("revoke", "invite"),
+        ("retrain", "pause"),
+    ]:
+        endpoint, run_command = COMMANDS[interrupted]
+        async with AdminClient(cluster.admin_directory, timeout_seconds=0) as admin:
+            with monkeypatch.context() as patch:
+                network = FaultyNetwork(patch, endpoint)
+                network.loses_requests = FaultyNetwork(patch, commands.CANCEL_COMMAND).loses_requests = True
+                with pytest.raises(UnavailableError, match="may have taken effect"):
+                    await run_command(admin)
+            await COMMANDS[later][1](cluster.admin)
+            entries = (await admin.dump_metadata()).entries
+            await network.deliver_copy()
+            later_entries = (await admin.dump_metadata()).entries
+        assert later_entries | {LEADER_KEY: b""} == entries | {LEADER_KEY: b""}, (interrupted, later)
+
+
 @pytest.mark.parametrize("endpoint", [admin_api.GET_STATUS, admin_api.EXCLUDE_ABSENT])
 async def test_a_request_that_began_before_a_rotation_of_the_token_is_refused(start_cluster, endpoint):
     cluster = await start_cluster()
@@ -170,16 +262,17 @@ async def test_a_request_that_began_before_a_rotation_of_the_token_is_refused(st
 
 async def test_an_invitation_that_cannot_be_saved_is_reported_as_made(start_cluster, tmp_path):
     cluster = await start_cluster()
-    path = tmp_path / "output" / "a.invitation.json"
-    register_invitation = cluster.admin.register_invitation
+    paths = assign_paths("abc", tmp_path / "output")
+    register_invitations = cluster.admin.register_invitations
 
-    async def register_and_block_path(invitation):
-        await register_invitation(invitation)
-        path.mkdir()
+    async def register_and_block_path(invitations):
+        await register_invitations(invitations)
+        paths["b"].mkdir()
 
-    cluster.admin.register_invitation = register_and_block_path
-    with pytest.raises(UnavailableError, match="a is invited, and an earlier invitation of it is void"):
-        await write_invitations(cluster.admin, {"a": path})
+    cluster.admin.register_invitations = register_and_block_path
+    with pytest.raises(UnavailableError, match="has invited b, and any earlier invitation is void"):
+        await write_invitations(cluster.admin, paths)
+    assert sorted((tmp_path / "output").iterdir()) == list(paths.values())
 
 
 async def test_a_lost_response_before_a_rotation_of_the_token_has_an_unknown_outcome(

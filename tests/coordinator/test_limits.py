@@ -135,7 +135,7 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     cluster = await start_cluster()
     replica = cluster.replicas["replica-1"]
     await replica.kill()
-    puts = ((f"{records.SITE_PREFIX}hospital-{index}", encode(records.SiteRecord())) for index in range(4094))
+    puts = ((f"{records.SITE_PREFIX}hospital-{index}", encode(records.SiteRecord())) for index in range(7998))
     async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
         while batch := take_batch(puts):
             await store.commit_transaction(conditions={}, puts=batch)
@@ -143,9 +143,9 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     invitations = (cluster.admin.invite_site(f"new-{index}") for index in range(5))
     results = await asyncio.gather(*invitations, return_exceptions=True)
     errors = [str(result) for result in results if isinstance(result, Exception)]
-    assert errors == ["a federation has at most 4096 sites"] * 3
+    assert errors == ["a federation has at most 8000 sites"] * 3
     await cluster.admin.invite_site("hospital-0")
-    assert len((await cluster.admin.get_status()).sites) == 4096
+    assert len((await cluster.admin.get_status()).sites) == 8000
 
 
 @pytest.mark.parametrize(

@@ -6,10 +6,14 @@ async with AdminClient(Path("cluster/admin")) as client:
 
 import asyncio
 import contextlib
+import functools
+import itertools
+import random
 import secrets
+import shlex
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -45,7 +49,9 @@ from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
 from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.runtime.concurrency import call_in_threads, map_concurrently
 from mtfed.runtime.text import has_control_character
+from mtfed.storage.files import raise_open_file_limit
 from mtfed.storage.records import get_update_key
 
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3
@@ -53,6 +59,9 @@ _REQUEST_TIMEOUT_SECONDS = 10.0
 _MINIMUM_BYTES_PER_SECOND = 100_000
 _TRANSFER_TIMEOUT_SECONDS = 60.0
 """A replica may have to fetch a blob from a peer before its response begins."""
+_CONCURRENT_INVITATION_COUNT = 64
+"""Each of these requests has a connection."""
+_MAXIMUM_CONFLICT_BACKOFF_SECONDS = 2.0
 
 _RequestSender = Callable[[str, dict[str, str]], Awaitable[T]]
 """It takes a replica's URL and the request headers."""
@@ -76,10 +85,10 @@ class AdminClient(Archive):
         super().__init__(self.configuration.definition_hash)
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
         self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
-        self._command_lock = asyncio.Lock()
-        self._invitation_lock = asyncio.Lock()
-        self._next_position: commands.LogPosition | None = None
-        """It saves a request, unless another client has sent a command since this one's last."""
+        self._barrier_lock = asyncio.Lock()
+        self._invitation_slots = asyncio.Semaphore(_CONCURRENT_INVITATION_COUNT)
+        self._position: commands.LogPosition | None = None
+        """That of the last response. An old one is safe, and costs a request only after a conflict."""
 
     async def __aenter__(self) -> Self:
         context = ssl.create_default_context(cafile=self._directory.ca_certificate)
@@ -93,9 +102,14 @@ class AdminClient(Archive):
         return await self.call_endpoint(admin_api.GET_STATUS, Empty())
 
     async def invite_site(self, site_id: str) -> Invitation:
-        invitation = self.create_invitation(site_id)
-        await self.register_invitation(invitation)
-        return invitation
+        return (await self.invite_sites([site_id]))[0]
+
+    async def invite_sites(self, site_ids: Iterable[str]) -> list[Invitation]:
+        """Return an invitation for each distinct site. An error can leave some of them invited."""
+        invitations = list(map(self.create_invitation, dict.fromkeys(site_ids)))
+        async for _ in map_concurrently(self.register_invitations, split_invitations(invitations)):
+            pass
+        return invitations
 
     def create_invitation(self, site_id: str) -> Invitation:
         """Return an invitation with a new one-time token, which is not valid until it is registered."""
@@ -108,21 +122,24 @@ class AdminClient(Archive):
             ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
         )
 
-    async def register_invitation(self, invitation: Invitation) -> None:
-        """Replace the site's unused invitation. Only the token's hash reaches the cluster."""
-        site_id, token_hash = invitation.site_id, hash_bytes(invitation.token)
-        request = admin_api.InviteRequest(site_id=site_id, token_hash=token_hash)
-        async with self._invitation_lock, lock_invitations(self._directory):
-            record = prepare_invitation_record(self._directory, site_id, token_hash)
-            result = await self.execute_command(admin_api.INVITE, request)
-            round_number = max(result.last_round_number, record.round_number)
-            record_invitation(self._directory, replace(record, round_number=round_number))
+    async def register_invitations(self, invitations: Sequence[Invitation]) -> None:
+        """Replace the sites' unused invitations in one command. Only the tokens' hashes reach the cluster."""
+        hashes = {invitation.site_id: hash_bytes(invitation.token) for invitation in invitations}
+        directory = self._directory
+        raise_open_file_limit()  # Each site has a lock file.
+        async with self._invitation_slots, lock_invitations(directory, hashes.keys()):
+            records = [prepare_invitation_record(directory, *item) for item in hashes.items()]
+            request = admin_api.InviteRequest(token_hashes=dict(hashes))
+            round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
+            with report_unsaved_invitations(hashes):
+                await call_in_threads(
+                    functools.partial(record_invitation, directory),
+                    [replace(item, round_number=max(round_number, item.round_number)) for item in records],
+                )
 
     async def void_invitation(self, site_id: str) -> None:
         """Void the site's unused invitation. Its current key stays valid."""
-        await self.execute_command(
-            admin_api.INVITE, admin_api.InviteRequest(site_id=site_id, token_hash=None)
-        )
+        await self.execute_command(admin_api.INVITE, admin_api.InviteRequest(token_hashes={site_id: None}))
 
     async def revoke_site(self, site_id: str) -> None:
         """The record precedes the command, so that a restore undoes no revocation of unknown outcome."""
@@ -312,39 +329,45 @@ class AdminClient(Archive):
     ) -> commands.CommandResult:
         """Make a change exactly once. After an error it has no effect, unless the message says otherwise."""
         command_id = secrets.token_hex(16)
-        async with self._command_lock:  # Concurrent commands would compete for each position.
-            while True:
-                position, self._next_position = self._next_position, None
-                position = position or await self.call_endpoint(commands.GET_NEXT_POSITION, Empty())
+        # Each barrier would make this client's other ones conflict.
+        async with contextlib.nullcontext() if endpoint is admin_api.INVITE else self._barrier_lock:
+            for conflict_count in itertools.count():
+                position = self._position or await self.call_endpoint(commands.GET_POSITION, Empty())
                 header = commands.CommandHeader(position=position, command_id=command_id)
                 try:
-                    result = await self.call_endpoint(
+                    response = await self.call_endpoint(
                         endpoint,
                         request,
                         headers={commands.COMMAND_HEADER: header.format_value()},
                         timeout_seconds=timeout_seconds,
                     )
                 except MtfedError as error:
-                    if isinstance(error, RequestError) and error.code is ErrorCode.LATE:
-                        continue
-                    result = await self._cancel_command(header, error)
-                self._next_position = replace(position, index=position.index + 1)
-                return result
+                    response = await self._cancel_command(header, error)
+                self._position = response.position
+                if response.result is not None:
+                    break
+                if conflict_count:  # The first conflict may be with a command that has long finished.
+                    seconds = min(0.05 * conflict_count**2, _MAXIMUM_CONFLICT_BACKOFF_SECONDS)
+                    await asyncio.sleep(random.uniform(0, seconds))
+                    self._position = None
+        assert response.result is not None
+        return response.result
 
     async def _cancel_command(
         self, header: commands.CommandHeader, error: MtfedError
-    ) -> commands.CommandResult:
-        """Return the result if a request of the command has taken effect after all, or else raise `error`."""
+    ) -> commands.CommandResponse:
+        """Return the response if the command has taken effect after all, or else raise `error`."""
         try:
-            result = (await self.call_endpoint(commands.CANCEL_COMMAND, header)).result
+            response = await self.call_endpoint(commands.CANCEL_COMMAND, header)
         except MtfedError as cancel_error:
             raise UnknownOutcomeError(
-                "the change may have taken effect, or may still do so before the next change. "
+                "the change may have taken effect, or may still do so. "
                 f"Check `mtfed status`, or repeat the command. Cause: {error}"
             ) from cancel_error
-        if result is None:
+        self._position = response.position
+        if response.result is None:
             raise error
-        return result
+        return response
 
     async def call_endpoint(
         self,
@@ -379,6 +402,24 @@ class AdminClient(Archive):
             if error.code is not ErrorCode.UNAUTHORIZED or newest_token == token:
                 raise
             return await send_request(url, {"Authorization": f"Bearer {newest_token}"})
+
+
+def split_invitations(items: Sequence[T]) -> list[Sequence[T]]:
+    """Return the items of each `AdminClient.register_invitations`."""
+    count = admin_api.MAXIMUM_INVITATION_COUNT
+    return [items[start : start + count] for start in range(0, len(items), count)]
+
+
+@contextlib.contextmanager
+def report_unsaved_invitations(site_ids: Collection[str]) -> Iterator[None]:
+    """Explain a `StorageError` that follows the cluster's change."""
+    try:
+        yield
+    except StorageError as error:
+        raise StorageError(
+            f"the cluster has invited {shlex.join(sorted(site_ids))}, and any earlier invitation is void, "
+            f"but the new one was not saved; invite each again. Cause: {error}"
+        ) from error
 
 
 def validate_new_name(kind: str, name: str) -> str:

@@ -1,5 +1,6 @@
 """Writing the invitation files of one or many sites."""
 
+import functools
 import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -7,10 +8,11 @@ from typing import Literal
 
 import msgspec
 
-from mtfed.admin.client import AdminClient, validate_new_name
+from mtfed.admin.client import AdminClient, report_unsaved_invitations, split_invitations, validate_new_name
 from mtfed.protocol.base import format_json
-from mtfed.protocol.errors import ConfigurationError, StorageError
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.site_api import Invitation
+from mtfed.runtime.concurrency import call_in_threads, map_concurrently
 from mtfed.storage.files import create_directory, replace_durably, write_atomically
 from mtfed.storage.seed import get_sites
 
@@ -64,24 +66,37 @@ async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> N
                 f"{path} exists and is not an invitation for {site_id}; set --output or --output-directory"
             )
         create_directory(path.parent)
-    for index, (site_id, path) in enumerate(paths.items()):
-        # The file is written first, so that a full disk voids no earlier invitation.
-        invitation, staged_path = (
-            client.create_invitation(site_id),
-            path.with_name(f".{secrets.token_hex(8)}.tmp"),
-        )
-        write_atomically(staged_path, format_json(invitation))
-        try:
-            await client.register_invitation(invitation)
-            replace_durably(staged_path, path)
-        except StorageError as error:  # These writes follow the cluster's change.
-            raise StorageError(
-                f"{site_id} is invited, and an earlier invitation of it is void, but the new one was not "
-                f"saved; invite it again. Cause: {error}"
-            ) from error
-        finally:
-            staged_path.unlink(missing_ok=True)
-        client.report_progress("Inviting", index + 1, len(paths))
+    batches, site_count = map(dict, split_invitations(list(paths.items()))), 0
+    async for batch_size in map_concurrently(functools.partial(_write_batch, client), batches):
+        site_count += batch_size
+        client.report_progress("Inviting", site_count, len(paths))
+
+
+async def _write_batch(client: AdminClient, paths: Mapping[str, Path]) -> int:
+    """Return the number of sites."""
+    invitations = {site_id: client.create_invitation(site_id) for site_id in paths}
+    staged_paths = {
+        site_id: path.with_name(f".{secrets.token_hex(8)}.tmp") for site_id, path in paths.items()
+    }
+    unsaved_ids = set(paths)
+
+    def stage_invitation(site_id: str) -> None:
+        write_atomically(staged_paths[site_id], format_json(invitations[site_id]))
+
+    def save_invitation(site_id: str) -> None:
+        replace_durably(staged_paths[site_id], paths[site_id])
+        unsaved_ids.remove(site_id)
+
+    try:
+        # The files are written first, so that a full disk voids no earlier invitation.
+        await call_in_threads(stage_invitation, paths)
+        await client.register_invitations(list(invitations.values()))
+        with report_unsaved_invitations(unsaved_ids):
+            await call_in_threads(save_invitation, paths)
+    finally:
+        for path in staged_paths.values():
+            path.unlink(missing_ok=True)
+    return len(paths)
 
 
 def _read_invited_site(path: Path) -> str | None:

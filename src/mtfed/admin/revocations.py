@@ -5,9 +5,10 @@ Each may have invalidated a site's key, and a restore of an older backup must no
 
 import asyncio
 import contextlib
+import functools
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterator
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -18,7 +19,13 @@ from mtfed.protocol.base import Count, Digest, Name, Struct, decode, encode, has
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.storage.files import lock_directory, synchronize_path, translate_write_errors, write_atomically
+from mtfed.storage.files import (
+    lock_directory,
+    lock_temporary_file,
+    synchronize_path,
+    translate_write_errors,
+    write_atomically,
+)
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
 
@@ -57,18 +64,26 @@ _LOCK_TIMEOUT_SECONDS = 120.0
 
 
 @contextlib.asynccontextmanager
-async def lock_invitations(admin: AdminDirectory) -> AsyncIterator[None]:
-    """Wait until no other command is between the commit of an invitation and its record."""
-    deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+async def lock_invitations(admin: AdminDirectory, site_ids: Collection[str] = ()) -> AsyncIterator[None]:
+    """Wait until no other command is between the commit of an invitation and its record.
+
+    With `site_ids`, the invitations of other sites continue.
+    """
+    directory, deadline = admin.invitation_directory, time.monotonic() + _LOCK_TIMEOUT_SECONDS
+    locks = [functools.partial(lock_directory, directory, is_shared=bool(site_ids))]
+    locks += (  # One order prevents a deadlock.
+        functools.partial(lock_temporary_file, directory / f".{hash_bytes(site_id.encode())}.lock")
+        for site_id in sorted(site_ids)
+    )
     with contextlib.ExitStack() as stack:
-        while True:
+        while locks:
             try:
-                stack.enter_context(lock_directory(admin.invitation_directory))
-                break
+                stack.enter_context(locks[0]())
+                del locks[0]
             except ConfigurationError:
                 if time.monotonic() > deadline:
                     raise
-            await asyncio.sleep(0.01)
+                await asyncio.sleep(0.01)
         yield
 
 

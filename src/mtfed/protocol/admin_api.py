@@ -18,6 +18,8 @@ from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
 from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
+MAXIMUM_INVITATION_COUNT = 100
+"""Per request."""
 MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
 _LISTED_NAME_COUNT = 8
 
@@ -38,11 +40,12 @@ SiteOutcome = Literal[
 
 
 class InviteRequest(Struct, frozen=True, kw_only=True):
-    """Replaces the site's unused invitation. Its current key stays valid until it enrolls again."""
+    """Replaces each site's unused invitation. Its current key stays valid until it enrolls again."""
 
-    site_id: Name
-    token_hash: Digest | None
-    """None only voids it."""
+    token_hashes: Annotated[
+        dict[Name, Digest | None], Meta(min_length=1, max_length=MAXIMUM_INVITATION_COUNT)
+    ]
+    """By site ID. None only voids the invitation."""
 
 
 class RevokeRequest(Struct, frozen=True, kw_only=True):

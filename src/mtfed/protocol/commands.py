@@ -1,7 +1,9 @@
 """How every administrative change takes effect at most once, and never after its command has returned.
 
-The cluster keeps a log of commands. A request names the one index at which it may commit, so each copy of a
-request, however late, has no effect once any command has that index. A command that fails fills its index.
+The cluster keeps a log of commands. A request names the position that the log had when its client last read
+it. It commits only if no conflicting command has committed since, which includes a copy of itself. So each
+copy of a request, however late, undoes nothing. An invitation conflicts only with later commands for one of
+its sites, and with later barriers. Every other command is a barrier, as is a failed command's cancellation.
 """
 
 from dataclasses import dataclass
@@ -23,7 +25,8 @@ class LogPosition(Struct, frozen=True, kw_only=True):
     """Each epoch has its own log."""
 
     epoch: PositiveCount
-    index: Count
+    revision: Count
+    """That of the metadata store."""
 
 
 class CommandHeader(Struct, frozen=True, kw_only=True):
@@ -58,17 +61,19 @@ class CommandResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the command has replaced or cancelled a pending migration."""
 
 
-@dataclass(frozen=True)
-class CommandEndpoint(Endpoint[RequestT, CommandResult]):
-    """A request needs `COMMAND_HEADER`. It is refused as `LATE` if another command has its position."""
-
-    response_type: type[CommandResult] = CommandResult
-
-
-class CancelResponse(Struct, frozen=True, kw_only=True):
+class CommandResponse(Struct, frozen=True, kw_only=True):
     result: CommandResult | None
-    """Set if the command had already taken effect. Otherwise it never does."""
+    """None if the command has not taken effect, and never will with the position of its header."""
+    position: LogPosition
+    """The current one, for the client's next request."""
 
 
-GET_NEXT_POSITION = Endpoint("/v1/admin/next-command", Empty, LogPosition)
-CANCEL_COMMAND = Endpoint("/v1/admin/cancel-command", CommandHeader, CancelResponse)
+@dataclass(frozen=True)
+class CommandEndpoint(Endpoint[RequestT, CommandResponse]):
+    """A request needs `COMMAND_HEADER`."""
+
+    response_type: type[CommandResponse] = CommandResponse
+
+
+GET_POSITION = Endpoint("/v1/admin/next-command", Empty, LogPosition)
+CANCEL_COMMAND = Endpoint("/v1/admin/cancel-command", CommandHeader, CommandResponse)

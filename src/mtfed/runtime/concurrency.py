@@ -54,6 +54,14 @@ async def run_concurrently(awaitables: Iterable[Awaitable[Any]]) -> None:
         await cancel_tasks(tasks)
 
 
+async def call_in_threads(function: Callable[[T], object], items: Iterable[T]) -> None:
+    """Call `function` for every item, so that their flushes overlap. Then raise the first exception."""
+    calls = (asyncio.to_thread(function, item) for item in items)
+    for result in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+
+
 async def map_concurrently(
     function: Callable[[T], Awaitable[ResultT]], items: Iterable[T]
 ) -> AsyncGenerator[ResultT, None]:

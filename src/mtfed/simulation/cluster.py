@@ -24,7 +24,7 @@ from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress, ReplicaConfigurat
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import RoundResult
-from mtfed.runtime.concurrency import cancel_tasks, count_usable_cpus, map_concurrently, run_concurrently
+from mtfed.runtime.concurrency import cancel_tasks, count_usable_cpus, run_concurrently
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.faults.partition import ReplicaNetwork
 from mtfed.simulation.members import REPLICA_MODULE, SITE_MODULE, Replica, Site, SiteOptions, list_api_ports
@@ -126,7 +126,7 @@ class LocalCluster:
 
     async def enroll_sites(self, names: Sequence[str]) -> None:
         await self._site_launcher.start()
-        invitations = [invitation async for invitation in map_concurrently(self.admin.invite_site, names)]
+        invitations = await self.admin.invite_sites(names)
         sites = [(self.sites[invitation.site_id].arguments, invitation) for invitation in invitations]
         definition = await self.admin.read_definition(await self.admin.get_manifest())
         process_count = min(count_usable_cpus(), math.ceil(len(sites) / _SITES_PER_ENROLLMENT_PROCESS))

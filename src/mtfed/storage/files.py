@@ -141,7 +141,7 @@ def write_atomically(
 
 
 @contextlib.contextmanager
-def lock_directory(path: Path, *, timeout_seconds: float = 0.0) -> Iterator[None]:
+def lock_directory(path: Path, *, timeout_seconds: float = 0.0, is_shared: bool = False) -> Iterator[None]:
     """Create the directory `path` and lock it, or raise `ConfigurationError` if it stays locked.
 
     The lock needs no disk space, and the kernel releases it when the process dies.
@@ -151,10 +151,26 @@ def lock_directory(path: Path, *, timeout_seconds: float = 0.0) -> Iterator[None
         deadline = time.monotonic() + timeout_seconds
         while True:
             try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
                 break
             except BlockingIOError:
                 if time.monotonic() >= deadline:
                     raise ConfigurationError(f"{path} is in use by another mtfed process") from None
             time.sleep(0.01)
+        yield
+
+
+@contextlib.contextmanager
+def lock_temporary_file(path: Path) -> Iterator[None]:
+    """Create and lock `path`, and finally delete it. Raise `ConfigurationError` if another holds the lock."""
+    with contextlib.ExitStack() as stack:
+        with translate_write_errors(path):
+            descriptor = stack.enter_context(_open_descriptor(path, os.O_WRONLY | os.O_CREAT))
+        is_locked = False
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            is_locked = os.fstat(descriptor).st_nlink > 0  # The previous holder may have deleted this file.
+        if not is_locked:
+            raise ConfigurationError(f"{path} is in use by another mtfed process")
+        stack.callback(discard_temporary_file, path)
         yield

@@ -45,6 +45,10 @@ TRUST_KEY = "live/trust"
 """The `TrustChain`. It is absent until the first rotation."""
 COMMAND_COUNT_KEY = "live/command-count"
 """The length of the log of administrative commands. It is absent until the epoch's first command."""
+BARRIER_KEY = "live/command-barrier"
+"""The index of the last command that is no invitation. Only the key's revision is read."""
+INVITATION_PREFIX = "live/command-invitations/"
+"""Likewise, that of each site's last invitation."""
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
 """The receipts of the current round, by site. The transaction that finishes the round deletes them."""
@@ -58,7 +62,7 @@ RESULT_PREFIX = "history/rounds/"
 VERSION_PREFIX = "history/versions/"
 
 _COMMAND_PREFIX = "commands/"
-"""The `CommandRecord`s of this epoch, by index. They are written once, and are in no backup."""
+"""The `CommandRecord`s of this epoch, by command ID. They are written once, and are in no backup."""
 
 _PENDING_ROUND_NUMBER = 10**12 - 1
 """It is above every round's number, so the end of a round discards no blob or transfer that has it."""
@@ -148,9 +152,10 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
 
 
 class CommandRecord(Struct, frozen=True, kw_only=True):
-    command_id: CommandId
-    result: CommandResult | None
-    """None if the command was cancelled."""
+    """It commits in the transaction of its command's change."""
+
+    index: Count
+    result: CommandResult
 
 
 class QuorumTasks(Struct, frozen=True, kw_only=True):
@@ -274,8 +279,8 @@ def format_history_key(prefix: str, number: int) -> str:
     return f"{prefix}{number:013d}"
 
 
-def get_command_key(index: int) -> str:
-    return format_history_key(_COMMAND_PREFIX, index)
+def get_command_key(command_id: CommandId) -> str:
+    return _COMMAND_PREFIX + command_id
 
 
 def encode_result(result: RoundResult) -> dict[str, bytes]:

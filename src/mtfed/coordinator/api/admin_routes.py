@@ -1,7 +1,7 @@
 """The handlers of `mtfed.protocol.admin_api` and `mtfed.protocol.listings`."""
 
 import functools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -11,8 +11,8 @@ from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster import changes, command_log, quorums
-from mtfed.coordinator.cluster.command_log import Change
+from mtfed.coordinator.cluster import changes, quorums
+from mtfed.coordinator.cluster.command_log import Change, CommandLog
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
@@ -37,12 +37,19 @@ class AdminRoutes:
     _status: StatusReporter
     _authorize: Callable[[web.Request], None]
 
+    def __post_init__(self) -> None:
+        self._commands = CommandLog(self._view)
+
     def create_routes(self) -> list[web.RouteDef]:
         create_route = functools.partial(serving.create_route, authorize=self._authorize)
         blob_path = admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN)
         return [
-            self._create_command_route(admin_api.INVITE, changes.invite_site),
-            self._create_command_route(admin_api.REVOKE, changes.revoke_site),
+            self._create_command_route(
+                admin_api.INVITE, changes.invite_sites, list_site_ids=lambda request: request.token_hashes
+            ),
+            self._create_command_route(
+                admin_api.REVOKE, changes.revoke_site, list_site_ids=lambda request: [request.site_id]
+            ),
             self._create_command_route(admin_api.PAUSE, changes.set_paused),
             self._create_command_route(admin_api.RETRAIN, changes.request_retraining),
             self._create_command_route(listings.SET_TAG, changes.set_tag),
@@ -52,7 +59,7 @@ class AdminRoutes:
                 lambda _, request: self._migrator.schedule_migration(request),
                 maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
             ),
-            create_route(commands.GET_NEXT_POSITION, lambda _: command_log.fetch_next_position(self._view)),
+            create_route(commands.GET_POSITION, lambda _: self._commands.fetch_position()),
             web.post(commands.CANCEL_COMMAND.path, self._cancel_command),
             create_route(admin_api.GET_STATUS, self._get_status),
             create_route(admin_api.LIST_ROUNDS, self._list_rounds),
@@ -70,6 +77,7 @@ class AdminRoutes:
         endpoint: commands.CommandEndpoint[RequestT],
         create_change: Callable[[ClusterView, RequestT], Awaitable[Change]],
         *,
+        list_site_ids: Callable[[RequestT], Collection[str]] = lambda _: (),
         maximum_size: int | None = None,
     ) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.Response:
@@ -77,24 +85,20 @@ class AdminRoutes:
                 request, endpoint, authorize=self._authorize, maximum_size=maximum_size
             )
             header = commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, ""))
-            result = await command_log.execute_command(
-                self._view,
+            response = await self._commands.execute_command(
                 header,
                 lambda: create_change(self._view, message),
+                site_ids=list_site_ids(message),
                 authorize=lambda: self._authorize(request),
             )
-            if result is None:
-                raise RequestError(ErrorCode.LATE, f"index {header.position.index} of the log is not free")
-            return serving.create_response(result)
+            return serving.create_response(response)
 
         return web.post(endpoint.path, handle_request)
 
     async def _cancel_command(self, request: web.Request) -> web.Response:
         header = await serving.read_request(request, commands.CANCEL_COMMAND, authorize=self._authorize)
-        result = await command_log.execute_command(
-            self._view, header, command_log.create_cancellation, authorize=lambda: self._authorize(request)
-        )
-        return serving.create_response(commands.CancelResponse(result=result))
+        response = await self._commands.cancel_command(header, authorize=lambda: self._authorize(request))
+        return serving.create_response(response)
 
     async def _exclude_absent(self, view: ClusterView, _: Empty) -> Change:
         if self._monitor.get_context().is_recovering:

@@ -33,7 +33,7 @@ class BlobRetention:
     _view: ClusterView
     _history: History
     _replicator: Replicator
-    _marking_command_counts: dict[BlobKey, int] = field(default_factory=dict)
+    _marking_revisions: dict[BlobKey, int] = field(default_factory=dict)
     """For each marked migration, the length of the command log at its last check."""
 
     def has_retained_payloads(self, result: RoundResult) -> bool:
@@ -114,18 +114,20 @@ class BlobRetention:
     async def delete_dropped_migrations(self) -> None:
         """Delete the migrations that were cancelled, replaced or never scheduled.
 
-        A command stores its migration before it commits, and cannot commit once the log has grown. So a blob
-        that is not pending is garbage if a command has committed since its last write began.
+        A command stores its migration before it commits, and cannot commit after another barrier. So a blob
+        that is not pending is garbage if a barrier has committed since its last write began.
         """
-        view, blobs, counts = self._view, self._replicator.blobs, self._marking_command_counts
+        view, blobs, revisions = self._view, self._replicator.blobs, self._marking_revisions
         for key in await asyncio.to_thread(blobs.list_keys, BlobKind.MIGRATION):
-            count = counts.pop(key, None)
-            if await asyncio.to_thread(blobs.mark_blob, key) or count is None:
+            revision = revisions.pop(key, None)
+            if await asyncio.to_thread(blobs.mark_blob, key) or revision is None:
                 await view.synchronize_revision()
-            elif view.command_count > count and key not in records.list_settings_blobs(view.settings):
+            elif view.get_barrier_revision() > revision and key not in records.list_settings_blobs(
+                view.settings
+            ):
                 await asyncio.to_thread(blobs.delete_marked_blob, key)
                 continue
-            counts[key] = view.command_count
+            revisions[key] = view.revision
 
     async def delete_unreferenced_blobs(self) -> None:
         """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""

@@ -18,16 +18,18 @@ from mtfed.protocol.settings import Settings
 from mtfed.storage.metadata import MAXIMUM_TRANSACTION_SIZE
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
 
-MAXIMUM_SITE_COUNT = 4096
 _KEY_OVERHEAD_SIZE = 256
 """In bytes. It bounds the framing and the checksum of a key's operations, and its share of the log's."""
 
 
-async def invite_site(view: ClusterView, request: InviteRequest) -> Change:
-    if request.site_id not in view.sites and len(view.sites) >= MAXIMUM_SITE_COUNT:
-        raise RequestError(ErrorCode.TOO_LARGE, f"a federation has at most {MAXIMUM_SITE_COUNT} sites")
-    site = replace(view.sites.get(request.site_id, SiteRecord()), unused_token_hash=request.token_hash)
-    return _replace_record(view, SITE_PREFIX + request.site_id, site)
+async def invite_sites(view: ClusterView, request: InviteRequest) -> Change:
+    puts = {
+        SITE_PREFIX + site_id: encode(
+            replace(view.sites.get(site_id, SiteRecord()), unused_token_hash=token_hash)
+        )
+        for site_id, token_hash in request.token_hashes.items()
+    }
+    return Change(puts=puts, conditions=view.get_conditions(*puts), invited_sites=list(request.token_hashes))
 
 
 async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:

@@ -118,6 +118,9 @@ class ClusterView:
         """Return the transaction conditions that `keys` are still as this view has them."""
         return {key: self._key_revisions.get(key, ABSENT) for key in keys}
 
+    def get_barrier_revision(self) -> int:
+        return self._key_revisions.get(records.BARRIER_KEY, ABSENT)
+
     def get_sorted_receipts(self) -> list[Receipt]:
         return [self.receipts[site_id] for site_id in sorted(self.receipts)]
 

@@ -17,7 +17,6 @@ from mtfed.admin.client import AdminClient
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import RoundResult
-from mtfed.runtime.concurrency import map_concurrently
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.records import (
     RUN_FILE_NAME,
@@ -114,12 +113,11 @@ async def _invite_sites(
     stack: contextlib.AsyncExitStack, admin: AdminClient, sites: Sequence[LoadSite]
 ) -> list[InvitedSite]:
     shaper = await stack.enter_async_context(run_link_shaper({site.site_id: site.link for site in sites}))
-
-    async def invite_site(site: LoadSite) -> InvitedSite:
-        invitation = await admin.invite_site(site.site_id)
-        return InvitedSite(site=site, invitation=invitation, proxy_url=shaper.proxy_urls[site.site_id])
-
-    return [invited async for invited in map_concurrently(invite_site, sites)]
+    invitations = await admin.invite_sites(site.site_id for site in sites)
+    return [
+        InvitedSite(site=site, invitation=invitation, proxy_url=shaper.proxy_urls[site.site_id])
+        for site, invitation in zip(sites, invitations, strict=True)
+    ]
 
 
 def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
