@@ -1,7 +1,6 @@
 """The history checker's rules for concurrent requests and for downloads in segments."""
 
 import pytest
-from msgspec.structs import replace
 
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.site_api import (
@@ -13,66 +12,63 @@ from mtfed.protocol.site_api import (
     UPLOAD_ANSWER,
     KnownVersion,
 )
-from mtfed.simulation.history.checker import _check_fetches, _check_version_order
-from mtfed.simulation.history.events import Request
+from mtfed.simulation.history.checker import _check_fetches
+from mtfed.simulation.history.events import FaultChanged, Request, VersionInstalled
 from mtfed.simulation.history.exchanges import MessageParser, describe_request, describe_response
 from mtfed.simulation.history.observer import observe_cluster
+from mtfed.simulation.history.version_order import check_version_order
 from mtfed.storage.records import get_manifest_key
 
 MANIFEST_PATH = DOWNLOAD_PATH.format(version=0, artifact="manifest")
 
 
-def create_requests(requests):
-    """`requests` has the path and the known version of each request."""
-    return [
-        Request(
-            client="site",
-            time=index,
-            port=1,
-            path=path,
-            size=0,
-            requested_version=0 if path == MANIFEST_PATH else None,
-            known_version=KnownVersion(epoch=1, version=version, manifest_hash=hash_bytes(b"")),
-        )
-        for index, (path, version) in enumerate(requests)
-    ]
+def create_version(version):
+    return KnownVersion(epoch=1, version=version, manifest_hash=hash_bytes(b""))
 
 
-@pytest.mark.parametrize("path", [HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path])
-def test_a_background_request_may_be_overtaken_only_since_its_predecessor(path):
-    def list_violations(*requests):
-        return list(_check_version_order(create_requests(requests)))
+def install_version(time, version):
+    return VersionInstalled(client="site", time=time, version=create_version(version))
 
-    expected = ["site went back from version 2 to 1"]
-    assert list_violations((path, 1), (POLL.path, 2), (path, 1), (path, 2)) == []
-    assert list_violations((POLL.path, 2), (path, 1), (path, 1)) == expected
-    assert list_violations((POLL.path, 2), (path, 2), (POLL.path, 3), (path, 1)) == expected
-    assert list_violations((path, 2), (path, 1)) == expected
-    assert list_violations((path, 2), (POLL.path, 1)) == expected
-    assert list_violations((POLL.path, 2), (path, 1), (POLL.path, 1)) == expected
+
+def send_request(time, version, *, signed_at=None, path=POLL.path):
+    known_version = create_version(version)
+    return Request(
+        client="site", time=time, port=1, path=path, size=0, known_version=known_version, signed_at=signed_at
+    )
 
 
 @pytest.mark.parametrize(
-    ("requests", "violation_count"),
-    [
-        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 2)], 0),
-        ([(MANIFEST_PATH, 2), (POLL.path, 1)], 1),
-        ([(POLL.path, 2), (PROBE.path, 1), (POLL.path, 2)], 0),
-        ([(PROBE.path, 2), (POLL.path, 1)], 1),
-        ([(POLL.path, 2), (PROBE.path, 1), (POLL.path, 1)], 1),
-        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 1)], 1),
-    ],
+    "path", [POLL.path, HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path, PROBE.path, MANIFEST_PATH]
 )
-def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, violation_count):
-    assert len(list(_check_version_order(create_requests(requests)))) == violation_count
+def test_only_a_request_that_was_signed_earlier_may_name_an_older_version(path):
+    def list_violations(signed_at):
+        events = [install_version(0, 1), install_version(2, 2), send_request(4, 2, signed_at=3)]
+        return list(check_version_order([*events, send_request(5, 1, signed_at=signed_at, path=path)]))
+
+    assert list_violations(1) == []
+    assert list_violations(3.5) == list_violations(None) == ["site went back from version 2 to 1"]
 
 
-def test_a_probe_cannot_be_overtaken_for_longer_than_its_timeout():
-    poll, probe = create_requests([(POLL.path, 5), (PROBE.path, 4)])
-    assert list(_check_version_order([poll, replace(probe, time=29)])) == []
-    assert list(_check_version_order([poll, replace(probe, time=31)])) == [
-        "site went back from version 5 to 4"
-    ]
+def test_a_rollback_needs_no_request_to_be_reported():
+    events = [install_version(time, version) for time, version in enumerate([2, 3, 3, 2, 3])]
+    assert list(check_version_order(events)) == ["site installed version 2 after version 3"]
+
+
+def test_a_request_must_name_an_installed_version():
+    violations = check_version_order([install_version(0, 1), send_request(1, 2), install_version(2, 2)])
+    assert list(violations) == ["site named version 2 without having installed it"]
+
+
+def test_only_a_site_that_has_lost_its_state_may_start_again():
+    def list_violations(target):
+        fault = FaultChanged(
+            client="simulator", time=2, kind="lose_state", state="started", targets=(target,)
+        )
+        events = [install_version(0, 2), send_request(1, 2), fault, install_version(3, 1), send_request(4, 1)]
+        return list(check_version_order(events))
+
+    assert list_violations("site") == []
+    assert len(list_violations("other")) == 2
 
 
 def create_partial_response(byte_range, body):

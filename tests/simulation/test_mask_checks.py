@@ -8,7 +8,7 @@ from mtfed.masking.holder import hash_sealed_set
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.rounds import UpdateSummary
-from mtfed.simulation.history.events import AnswerSent
+from mtfed.simulation.history.events import AnswerSent, AssignmentSummary, Response, UpdateSent
 from mtfed.simulation.history.masks import check_masks
 
 
@@ -29,3 +29,17 @@ def test_only_an_outdated_head_may_be_released_although_it_is_stale(fields, viol
         segments=("rare",),
     )
     assert len(list(check_masks([answer], observation))) == violation_count
+
+
+@pytest.mark.parametrize(("site_count", "violation_count"), [(4, 0), (5, 1)])
+def test_bounds_in_plaintext_are_reported_from_five_sites_on(site_count, violation_count):
+    assignment = AssignmentSummary(
+        round_number=1, base_version=0, base_model_hash=hash_bytes(b""), seconds_remaining=1, tasks=()
+    )
+    responses = [
+        Response(client=str(index), time=0, request=None, status=200, size=0, assignment=assignment)
+        for index in range(site_count)
+    ]
+    update = UpdateSent(client="0", time=1, round_number=1, unmasked_segments=(), has_plaintext_bounds=True)
+    violations = check_masks([*responses, update], SimpleNamespace(versions=[], refusals={}))
+    assert list(violations) == ["0 stated its bounds in plaintext in round 1"] * violation_count

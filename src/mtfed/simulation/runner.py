@@ -159,7 +159,7 @@ class _Run:
         paths = [control.history_path for control in cluster.list_controls()]
         paths.append(cluster.directory / SIMULATOR_HISTORY_NAME)
         events = merge_events(paths)
-        start = Start(client="simulator", time=events[0].time if events else 0.0, format_version=1)
+        start = Start(client="simulator", time=events[0].time if events else 0.0, format_version=2)
         write_history(self._workspace.history_path, [start, *events])
         for path in paths:
             path.unlink(missing_ok=True)

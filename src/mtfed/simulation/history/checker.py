@@ -4,7 +4,6 @@ The inputs are the recorded events and the observer's final reads. No replica's 
 consulted, and the quorum rule is restated here instead of being imported.
 """
 
-import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -15,18 +14,14 @@ from mtfed.protocol.errors import ErrorCode, VerificationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import HEARTBEAT, LIST_ENVELOPES, PROBE, REGISTER_TASKS, UPLOAD_ANSWER
-from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
+from mtfed.protocol.site_api import REGISTER_TASKS
+from mtfed.simulation.history.events import Event, Leak, Request, Response, VersionInstalled
 from mtfed.simulation.history.masks import check_masks
 from mtfed.simulation.history.observer import Observation
+from mtfed.simulation.history.version_order import check_version_order
 
 MAXIMUM_VIOLATION_COUNT = 50
 """Per promise."""
-
-_BACKGROUND_PATHS = (HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path)
-"""A site sends each of these one at a time, beside its main loop."""
-_MAXIMUM_PROBE_DELAY_SECONDS = 30.0
-"""A site's longest timeout of a short request."""
 
 
 class Violation(Struct, frozen=True, kw_only=True):
@@ -38,9 +33,9 @@ def check_history(events: Sequence[Event], observation: Observation) -> list[Vio
     """Return the violations. `events` are in order of time, and `observation` was made after all of them."""
     responses = [event for event in events if isinstance(event, Response)]
     checks = {
-        "P1": itertools.chain(_check_chain(observation), _check_seen_versions(responses, observation)),
+        "P1": itertools.chain(_check_chain(observation), _check_seen_versions(events, observation)),
         "P2": itertools.chain(_check_updates(events, observation), _check_manifests(responses, observation)),
-        "P3": itertools.chain(_check_fetches(responses, observation), _check_version_order(events)),
+        "P3": itertools.chain(_check_fetches(responses, observation), check_version_order(events)),
         "P4": _check_quorums(events, observation),
         "P5": (f"{event.client}: {event.description}" for event in events if isinstance(event, Leak)),
         "P6": check_masks(events, observation),
@@ -72,10 +67,14 @@ def _check_chain(observation: Observation) -> Iterator[str]:
         parent_hash = record.manifest_hash
 
 
-def _check_seen_versions(responses: Sequence[Response], observation: Observation) -> Iterator[str]:
-    """Every version that a client was ever told of is in the final chain."""
+def _check_seen_versions(events: Sequence[Event], observation: Observation) -> Iterator[str]:
+    """Every version that a client was ever told of, or installed, is in the final chain."""
     final = {result.version.version: result.version for result in observation.rounds if result.version}
-    for response in responses:
+    for event in (event for event in events if isinstance(event, VersionInstalled)):
+        record = final.get(event.version.version)
+        if record is None or record.manifest_hash != event.version.manifest_hash:
+            yield f"{event.client} installed a version {event.version.version} that the final chain lacks"
+    for response in (event for event in events if isinstance(event, Response)):
         for record in (*response.versions, response.latest):
             if record is not None and final.get(record.version) != record:
                 outcome = "replaced" if record.version in final else "lost"
@@ -159,51 +158,6 @@ def _check_fetches(responses: Sequence[Response], observation: Observation) -> I
         assignment = response.assignment
         if assignment and model_hashes.get(assignment.base_version) != assignment.base_model_hash:
             yield f"round {assignment.round_number} was assigned on a model that is no committed version"
-
-
-def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
-    """The latest version is at least what any client had before the request, and no site goes back."""
-    times, highest_versions = [-math.inf], [0]
-    site_versions: dict[str, int] = {}
-    versions_at_previous: dict[tuple[str, str], int] = {}
-    first_times: dict[str, dict[int, float]] = defaultdict(dict)
-    for event in events:
-        if isinstance(event, Response) and event.latest is not None:
-            expected = highest_versions[bisect.bisect_left(times, event.request.time) - 1]
-            if event.latest.version < expected:
-                yield f"{event.client} got {event.latest.version} as the latest version after {expected}"
-            if event.latest.version > highest_versions[-1]:
-                times.append(event.time)
-                highest_versions.append(event.latest.version)
-        elif isinstance(event, Request) and event.known_version is not None:
-            version, site_version = event.known_version.version, site_versions.get(event.client, 0)
-            expected = 0 if _is_concurrent(event) else site_version
-            site_versions[event.client] = max(version, site_version)
-            first_times[event.client].setdefault(version, event.time)
-            if event.path == PROBE.path:  # Several can be in flight, each until its timeout.
-                cutoff = event.time - _MAXIMUM_PROBE_DELAY_SECONDS
-                earlier_versions = [item for item, time in first_times[event.client].items() if time < cutoff]
-                expected = min(site_version, max(earlier_versions, default=0))
-            if event.path in _BACKGROUND_PATHS:  # It was created after the previous one had been sent.
-                expected = versions_at_previous.get((event.client, event.path), 0)
-                versions_at_previous[event.client, event.path] = site_versions[event.client]
-            if version < expected:
-                yield f"{event.client} went back from version {expected} to {version}"
-                site_versions[event.client] = version
-                versions_at_previous |= {(event.client, path): version for path in _BACKGROUND_PATHS}
-        elif isinstance(event, FaultChanged) and (event.kind, event.state) == ("lose_state", "started"):
-            site_versions |= dict.fromkeys(event.targets, 0)
-            first_times.update({name: {} for name in event.targets})
-            versions_at_previous |= {(name, path): 0 for name in event.targets for path in _BACKGROUND_PATHS}
-
-
-def _is_concurrent(request: Request) -> bool:
-    """A request beside the site's main loop can wait in a handshake, and be overtaken by a newer version."""
-    if request.known_version and request.requested_version is not None:
-        return request.requested_version <= request.known_version.version or request.path.endswith(
-            "/manifest"
-        )
-    return request.is_passive_poll
 
 
 def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:

@@ -53,7 +53,7 @@ class _Event(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="e
 class Start(_Event, frozen=True, kw_only=True, tag="start"):
     """The first line of the file."""
 
-    format_version: Literal[1]
+    format_version: Literal[2]
 
 
 class Request(_Event, frozen=True, kw_only=True, tag="request"):
@@ -64,15 +64,13 @@ class Request(_Event, frozen=True, kw_only=True, tag="request"):
     known_version: KnownVersion | None = None
     piece: Piece | None = None
     outcome_round: int | None = None
-    requested_version: int | None = None
-    """The version of a download, or the last version of a listing."""
     excluded_tasks: tuple[str, ...] = ()
     """The tasks that the site's policy leaves out, if the request registers its tasks."""
     masked_only_tasks: tuple[str, ...] = ()
     range_end: int | None = None
     """The offset after the last byte that a bounded download asks for."""
-    is_passive_poll: bool = False
-    """Whether it is a poll that does not wait, which a site sends concurrently with its main loop."""
+    signed_at: float | None = None
+    """When the site created its headers. It may then have waited for a connection until `time`."""
     is_invalid: bool = False
     """Whether the simulator forged an update that must be refused."""
 
@@ -95,6 +93,8 @@ class UpdateSent(_Event, frozen=True, kw_only=True, tag="update"):
 
     round_number: int
     unmasked_segments: tuple[str, ...]
+    has_plaintext_bounds: bool = False
+    """Whether it states the size of a segment outside its envelopes."""
 
 
 class AnswerSent(_Event, frozen=True, kw_only=True, tag="answer"):
@@ -103,6 +103,12 @@ class AnswerSent(_Event, frozen=True, kw_only=True, tag="answer"):
     round_number: int
     sealed_set_hash: Digest
     segments: tuple[str, ...]
+
+
+class VersionInstalled(_Event, frozen=True, kw_only=True, tag="install"):
+    """What a site's `version.msgpack` holds, each time that it is replaced and at each start."""
+
+    version: KnownVersion
 
 
 class Leak(_Event, frozen=True, kw_only=True, tag="leak"):
@@ -124,7 +130,17 @@ class FaultChanged(_Event, frozen=True, kw_only=True, tag="fault"):
     targets: tuple[str, ...]
 
 
-Event = Start | Request | Response | UpdateSent | AnswerSent | Leak | StepReached | FaultChanged
+Event = (
+    Start
+    | Request
+    | Response
+    | UpdateSent
+    | AnswerSent
+    | VersionInstalled
+    | Leak
+    | StepReached
+    | FaultChanged
+)
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(Event)

@@ -124,18 +124,9 @@ def describe_request(
         outcome_round=body.round_number if isinstance(body, site_api.OutcomeRequest) else None,
         excluded_tasks=tuple(body.excluded_tasks) if isinstance(body, site_api.RegisterTasksRequest) else (),
         masked_only_tasks=body.masked_only_tasks if isinstance(body, site_api.RegisterTasksRequest) else (),
-        requested_version=_get_requested_version(path, body),
         range_end=int(byte_range[1]) + 1 if byte_range and byte_range[1] else None,
-        is_passive_poll=isinstance(body, site_api.PollRequest) and body.wait_seconds == 0,
     )
     return request, body
-
-
-def _get_requested_version(path: str, body: Struct | None) -> int | None:
-    if isinstance(body, site_api.VersionsRequest):
-        return body.first_version + body.version_count - 1
-    match = _DOWNLOAD_PATH.fullmatch(path)
-    return int(match[1]) if match else None
 
 
 def describe_piece(upload: site_api.UploadRequest) -> Piece:

@@ -43,6 +43,8 @@ def _check_updates(events: Sequence[Event]) -> Iterator[str]:
             masked_only[event.client] = event.masked_only_tasks
         elif isinstance(event, UpdateSent):
             site_count = len(assigned[event.round_number])
+            if event.has_plaintext_bounds and site_count >= _MASKED_SITE_COUNT:
+                yield f"{event.client} stated its bounds in plaintext in round {event.round_number}"
             for name in event.unmasked_segments:
                 if site_count >= _MASKED_SITE_COUNT or name in masked_only.get(event.client, ()):
                     yield (

@@ -13,17 +13,19 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 import h11
+from msgspec.structs import replace
 
 from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import Answer
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import POLL, UPLOAD, ProbeRequest, UploadRequest
+from mtfed.protocol.site_api import POLL, SIGNATURE_HEADER, UPLOAD, ProbeRequest, UploadRequest
 from mtfed.simulation.history.events import AnswerSent, Leak, Request, UpdateSent, append_event
-from mtfed.simulation.history.exchanges import MessageParser, describe_request, describe_response
+from mtfed.simulation.history.exchanges import Message, MessageParser, describe_request, describe_response
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.ports import HOST
 from mtfed.simulation.processes.control import Control, SimulatorStep
+from mtfed.site.egress import Egress
 
 
 class TrafficRecorder:
@@ -36,14 +38,27 @@ class TrafficRecorder:
         self.has_polled = False
         self._uploads: dict[str, tuple[str, bytearray]] = {}
         """By path, the digest and the bytes so far."""
+        self._signing_times: dict[str, list[float]] = {}
+        """By signature. Equal requests have the same one."""
 
     def install_hooks(self) -> None:
         RecordedTlsObject.recorder = self
         ssl.SSLContext.sslobject_class = RecordedTlsObject
+        create_headers = self._wrap_signing(Egress._create_headers)  # noqa: SLF001
+        Egress._create_headers = create_headers  # type: ignore[method-assign]  # noqa: SLF001
         sys.addaudithook(self._audit_socket)
         for socket_class in (socket.socket, ssl.SSLSocket):
             for name in ("send", "sendall"):
                 setattr(socket_class, name, self._wrap_send(getattr(socket_class, name)))
+
+    def pop_signing_time(self, message: Message) -> float | None:
+        """Return None for headers that are sent again, except by aiohttp's own retry of a GET."""
+        assert isinstance(message.head, h11.Request)
+        signature = message.get_header(SIGNATURE_HEADER)
+        times = self._signing_times.pop(signature, [])
+        if remaining_times := times if message.head.method == b"GET" else times[:-1]:
+            self._signing_times[signature] = remaining_times
+        return times[-1] if times else None
 
     def report_leak(self, description: str) -> None:
         leak = Leak(client=self.control.name, time=time.monotonic(), description=description)
@@ -81,6 +96,7 @@ class TrafficRecorder:
                 time=time.monotonic(),
                 round_number=update.round_number,
                 unmasked_segments=list_unmasked_segments(update),
+                has_plaintext_bounds=bool(update.bound_exponents),
             )
         answer = decode(payload, Answer)
         return AnswerSent(
@@ -97,6 +113,14 @@ class TrafficRecorder:
         address = arguments[1]
         if isinstance(address, tuple) and (address[0] != HOST or address[1] not in self.allowed_ports):
             self.report_leak(f"{event} to {address[0]}:{address[1]}, which is not a replica")
+
+    def _wrap_signing(self, create_headers: Callable[..., dict[str, str]]) -> Callable[..., dict[str, str]]:
+        def create_timed_headers(*arguments: Any) -> dict[str, str]:
+            headers = create_headers(*arguments)
+            self._signing_times.setdefault(headers[SIGNATURE_HEADER], []).append(time.monotonic())
+            return headers
+
+        return create_timed_headers
 
     def _wrap_send(self, send: Callable[..., Any]) -> Callable[..., Any]:
         def send_inspected(connection: socket.socket, data: bytes, *arguments: Any) -> Any:
@@ -124,7 +148,7 @@ class RecordedTlsObject(ssl.SSLObject):
                 request, body = describe_request(
                     self.recorder.control.name, message, self.recorder.report_leak
                 )
-                self._request = request
+                self._request = request = replace(request, signed_at=self.recorder.pop_signing_time(message))
                 self._raise_if_blocked()
                 self._record_request(request, body)
         except h11.ProtocolError as error:

@@ -16,6 +16,7 @@ from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.logs import configure_logging
+from mtfed.simulation.history.installations import record_installations
 from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
@@ -44,6 +45,7 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     markers = decode(site.control.markers_path.read_bytes(), list[bytes])
     TrafficRecorder(site.control, markers=markers, allowed_ports=site.allowed_ports).install_hooks()
+    record_installations(site.control, SiteState(site.state_directory).installed_version_path)
     progress = PhaseTracker()
     record_steps(
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
