@@ -22,4 +22,9 @@ No rule can choose between them without more stored redundancy. These were weigh
 | Each transaction updates a digest of all records | A database would then show its own fault. But all writes would conflict on one key, and a deletion of a prefix would first have to read it |
 | Prefer the leader's database | An [earlier fix](corrupt-database-spread.md) did so in effect, and the wrong record replaced the right one |
 
-**Test.** `test_one_wrong_database_beside_a_lagging_member_needs_no_operator` in `tests/storage/test_corrupt_database.py`. Its case with a purged log is an expected failure.
+**It is a limit.** Take two histories that differ in one value of one write from before the snapshot: `v` in the first, `w` in the second. In the first, disk B has `w` instead; in the second, disk A has `v` instead.
+Each has one faulty disk, and both leave A with `v`, B with `w`, the same logs and the same third replica. A rule that reads the disks chooses alike in both, and so serves a wrong record in one. Halting is the only safe answer
+without more stored redundancy. The digest of the third option would add that, at the cost of serializing every upload's receipt, for a case that needs a lost write and a long absence at once. It was not built.
+
+**Tests.** `test_one_wrong_database_beside_a_lagging_member_needs_no_operator` and `test_a_copy_does_not_decide_between_two_databases` in `tests/storage/test_corrupt_database.py`. The second requires the halt, the intact record, and the
+recovery once the faulty disk is emptied.
