@@ -87,6 +87,34 @@ def test_a_round_waits_for_silent_key_holders_while_a_replica_is_unreachable():
     assert can_answer(sites.select_holders(), (), sites.table, context)
 
 
+def test_a_key_that_its_site_may_have_deleted_is_not_named():
+    """The offers are from round 1, as in the table of a replica that has been cut off since."""
+    sites = Sites(dict.fromkeys("abc"))
+    site_keys = {site_id: key.public_key().public_bytes_raw() for site_id, key in sites.keys.items()}
+
+    def select_holders(last_round, previous_holders=()):
+        context = dataclasses.replace(create_context(1), round_number=last_round)
+        return select_key_holders(
+            "test", site_keys, sites.table, context, refusal_counts={}, previous_holders=previous_holders
+        )
+
+    assert (holders := select_holders(2)) is not None
+    assert select_holders(3) is None
+    assert select_holders(3, holders) == holders
+
+
+def test_a_heartbeat_at_a_replica_with_an_old_offer_does_not_bring_that_offer_back():
+    sites, peer_table = Sites({"a": None}), LivenessTable(2)
+    peer_table.merge_process(*sites.table.list_processes("a"))
+    sites.record_poll("a", now=1)
+    (expected,) = sites.table.list_processes("a")
+    caller = Caller(site_id="a", known_version=None, instance_id=1)
+    peer_table.record_request(caller, Phase.TRAINING, create_context(2))
+    sites.table.merge_process(*peer_table.list_processes("a"))
+    (merged,) = sites.table.list_processes("a")
+    assert (merged.key_offer, merged.phase) == (expected.key_offer, Phase.TRAINING)
+
+
 def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():
     sites, history, names = Sites(dict.fromkeys("abcde")), KeyHolderHistory(), []
     for round_number in range(1, 6):

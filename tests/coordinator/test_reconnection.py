@@ -41,9 +41,8 @@ async def test_no_site_is_excluded_before_it_could_reconnect_to_a_restarted_clus
     assert await cluster.admin.exclude_absent_sites() == ()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a recovery ends before the sites reconnect")
 async def test_a_sealed_round_waits_for_key_holders_that_reconnect_late_after_a_restart(start_cluster):
-    """The pause models a gateway's delay. Not strict: under load, the answers can precede the refusal."""
+    """The pause models a gateway's delay."""
     cluster = await start_cluster(site_count=5, last_version=1)
     await cluster.wait_for_version(1)
     replica, last_round = cluster.replicas["replica-1"], (await cluster.admin.get_manifest(1)).round_number
@@ -68,6 +67,35 @@ async def test_a_sealed_round_waits_for_key_holders_that_reconnect_late_after_a_
     keys = [get_refusal_key(result) for result in await cluster.admin.get_rounds(1) if result.version is None]
     reasons = [decode(await cluster.admin.get_blob(key), Refusal).reason for key in keys]
     assert RefusalReason.KEY_HOLDERS_LOST not in reasons
+
+
+async def test_an_open_round_waits_for_a_site_that_passes_a_gateway_just_after_the_others(start_cluster):
+    cluster = await start_cluster(site_count=3, last_version=1, round_seconds=600)
+    await cluster.wait_for_version(1)
+    replica, (*early_sites, late_site) = cluster.replicas["replica-1"], cluster.sites.values()
+    for site in cluster.sites.values():
+        site.pause()
+    with cluster.breakpoints.arm_breakpoint(Failpoint.OPEN_WRITTEN, lambda _: True) as opening:
+        await apply_settings(cluster, last_version=2)
+        await cluster.supervise_operation(opening, "the next round")
+        await replica.kill()
+    await replica.start()
+
+    async def are_sites_absent():
+        return all(site.outcome == "absent" for site in (await cluster.admin.get_status()).sites)
+
+    async def have_early_sites_uploaded():
+        status = await cluster.admin.get_status()
+        return status.current_round is None or status.current_round.receipt_count == len(early_sites)
+
+    await wait_until(are_sites_absent)
+    for site in early_sites:
+        site.resume()
+    await wait_until(have_early_sites_uploaded)
+    await asyncio.sleep(1)
+    late_site.resume()
+    await cluster.wait_for_version(2)
+    assert len((await cluster.admin.get_manifest(2)).updates) == 3
 
 
 @pytest.mark.parametrize(

@@ -74,6 +74,8 @@ class RoundDriver:
     def __post_init__(self) -> None:
         self._wait_times = round_logic.WaitTimes()
         self._refused_answers: list[Receipt] | None = None
+        self._last_holders: dict[int, KeyHolders] = {}
+        """Those of the last round that this replica has tried to finish, by its number."""
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
         self._envelope_progress, self._envelope_progress_at = (0, 0), 0.0
@@ -214,6 +216,7 @@ class RoundDriver:
             self._monitor.table,
             self._monitor.get_context(),
             refusal_counts=self._holder_history.count_refusals(round_number),
+            previous_holders=self._last_holders.get(round_number - 1, ()),
         )
 
     async def _finish_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
@@ -223,6 +226,7 @@ class RoundDriver:
         expects_answer = False
         if (plan := await self._history.find_plan(record)) is not None:
             self._holder_history.last_terms = terms = plan.masking
+            self._last_holders = {record.round_number: terms.key_holders} if terms else {}
             self._holder_history.answered_sites = answered_sites = [answer.site_id for answer in answers]
             context = self._monitor.get_context()
             # The key holders' work grows with the number of sites, so the timeout starts when it ends.
@@ -232,7 +236,7 @@ class RoundDriver:
             )
             if progress > self._envelope_progress:
                 self._envelope_progress, self._envelope_progress_at = progress, context.now
-            started_at = max(view.round_changed_at, context.outage_ended_at, self._envelope_progress_at)
+            started_at = max(view.round_changed_at, context.reconnected_at, self._envelope_progress_at)
             waited_seconds = context.now - started_at
             if terms is not None and waited_seconds < compute_answer_timeout(
                 terms, receipts, plan.settings.deadline_seconds

@@ -162,8 +162,14 @@ def select_key_holders(
     context: RoundContext,
     *,
     refusal_counts: Mapping[str, int],
+    previous_holders: Collection[KeyHolder] = (),
 ) -> KeyHolders | None:
-    """Return three running sites of `site_keys` with distinct valid keys, if there are that many."""
+    """Return three running sites of `site_keys` with distinct valid keys, if there are that many.
+
+    A site deletes a key once one round has named it and the next has not. So an offer must be from the last
+    two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
+    """
+    named_offers = [holder.offer for holder in previous_holders]
 
     def rank_process(process: ProcessRecord) -> tuple[bool, int, bool, int, str, float]:
         rate = min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND)
@@ -178,7 +184,8 @@ def select_key_holders(
 
     def iterate_candidates() -> Iterator[KeyHolder]:
         for process in sorted(table.list_processes(site_keys), key=rank_process):
-            if process.key_offer is not None and is_running(process, context):
+            is_current = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
+            if process.key_offer is not None and is_current and is_running(process, context):
                 holder = KeyHolder(
                     site_id=process.site_id,
                     instance_id=process.instance_id,
@@ -241,7 +248,9 @@ def can_answer(
         if context.now < process.expires_at
     }
     count = sum(
-        holder.site_id in answered_sites or (holder.site_id, holder.instance_id) in running
+        holder.site_id in answered_sites
+        or (holder.site_id, holder.instance_id) in running
+        or table.is_silent_since_outage(holder.site_id, context)
         for holder in holders
     )
     possible_count = KEY_HOLDER_COUNT if context.is_recovering or context.has_unreachable_peer else count

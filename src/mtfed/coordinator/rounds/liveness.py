@@ -99,6 +99,9 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     envelope_progress: tuple[int, int] = (0, 0)
     """The last round in which the process was a key holder, and the full batches that it has received."""
     release: tuple[int, int, int] | None = None
+    offered_at: float = -math.inf
+    offer_round: int = 0
+    """The time and the current round of the poll that brought `key_offer`."""
 
     @property
     def sent_at(self) -> float:
@@ -111,7 +114,14 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
 
     def shift_times(self, seconds: float) -> Self:
         """Return a copy for a clock that is `seconds` ahead."""
-        names = ("first_seen_at", "seen_at", "timeout_started_at", "ready_at", "transfer_ends_at")
+        names = (
+            "first_seen_at",
+            "seen_at",
+            "timeout_started_at",
+            "ready_at",
+            "transfer_ends_at",
+            "offered_at",
+        )
         backoff = replace(self.backoff, ends_at=self.backoff.ends_at + seconds)
         return replace(self, backoff=backoff, **{name: getattr(self, name) + seconds for name in names})
 
@@ -129,6 +139,8 @@ class RoundContext:
     """The last period in which this replica was down or cut off from the majority."""
     has_unreachable_peer: bool = False
     """A gateway may keep sending that replica some requests, so a running site can seem absent."""
+    reconnected_at: float = -math.inf
+    """When the first site returned after the outage. Until then a gateway may not have noticed its end."""
 
     @property
     def is_recovering(self) -> bool:
@@ -170,7 +182,7 @@ class LivenessTable:
         ready_at = previous.ready_at
         if phase is Phase.CATCHING_UP:
             ready_at = math.inf
-        elif context.is_recovering:
+        elif context.is_recovering or self.is_reconnecting(caller.site_id, context):
             ready_at = min(ready_at, context.round_opened_at)
         elif previous.expires_at < context.round_opened_at:
             ready_at = now
@@ -192,6 +204,8 @@ class LivenessTable:
             ready_at=ready_at,
             handled_round=poll.handled_round if poll else previous.handled_round,
             key_offer=poll.key_offer if poll else previous.key_offer,
+            offered_at=now if poll else previous.offered_at,
+            offer_round=context.round_number if poll else previous.offer_round,
             transfer_ends_at=transfer_ends_at,
             is_disconnected=False,
             phase=phase,
@@ -296,7 +310,12 @@ class LivenessTable:
             process.site_id
             for process in running
             if is_awaited(process) and self.get_backoff(process.site_id).ends_at <= cutoff_time
-        } | {site_id for site_id in members if context.is_recovering and site_id not in self._sites}
+        } | {
+            site_id
+            for site_id in members
+            if (context.is_recovering and site_id not in self._sites)
+            or self.is_reconnecting(site_id, context)
+        }
 
     def list_offline_sites(self, members: Iterable[str], context: RoundContext) -> list[str]:
         """Return the `members` without a process that has worked since the round of `context` opened."""
@@ -315,6 +334,11 @@ class LivenessTable:
             max(item.seen_at for item in processes) < context.outage_ended_at
             and context.outage_started_at < max(item.expires_at for item in processes) <= context.now
         )
+
+    def is_reconnecting(self, site_id: str, context: RoundContext) -> bool:
+        """Whether the site is silent since the outage, but not for longer than a timeout after any other."""
+        is_early = context.now < context.reconnected_at + SILENCE_TIMEOUT_SECONDS
+        return is_early and self.is_silent_since_outage(site_id, context)
 
     def is_copy(self, caller: Caller, now: float) -> bool:
         """Whether another running process of the site has precedence: the earliest without a failure."""
@@ -359,13 +383,16 @@ class LivenessTable:
         else:
             newer = max(pair, key=lambda process: process.seen_at)
         declined = max(pair, key=lambda process: process.declined_round)
+        offering = max(pair, key=lambda process: process.offered_at)  # A heartbeat brings no offer.
         self._store_process(
             replace(
                 newer,
                 first_seen_at=min(own.first_seen_at, other.first_seen_at),
                 delivered_round=max(own.delivered_round, other.delivered_round),
                 envelope_progress=max(own.envelope_progress, other.envelope_progress),
-                key_offer=newer.key_offer or own.key_offer or other.key_offer,
+                key_offer=offering.key_offer,
+                offered_at=offering.offered_at,
+                offer_round=offering.offer_round,
                 declined_round=declined.declined_round,
                 decline_reason=declined.decline_reason,
                 backoff=max(own.backoff, other.backoff, key=lambda backoff: backoff.missed_round),

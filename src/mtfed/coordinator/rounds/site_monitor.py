@@ -45,6 +45,8 @@ _SILENT_PEER_SECONDS = 1.0
 _SYNCHRONIZATION_LIFETIME_SECONDS = 5.0
 _MAXIMUM_RECONNECTION_SECONDS = 60.0
 """A site's longest wait for a poll, its longest timeout and its longest backoff."""
+_MAXIMUM_GATEWAY_SECONDS = 300.0
+"""If no site returns for this long after an outage, the round ends without them."""
 
 
 class LivenessReport(Struct, frozen=True, kw_only=True):
@@ -121,6 +123,7 @@ class SiteMonitor:
             self._first_contact_at = self.table.last_seen_at
         has_had_contact = self._outage[1] < self._first_contact_at < now - _MAXIMUM_RECONNECTION_SECONDS
         self.table.is_complete |= has_had_contact or view.round.round_number == 0
+        reconnected_at = self._first_contact_at if self._first_contact_at > self._outage[1] else now
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
@@ -129,6 +132,7 @@ class SiteMonitor:
             outage_started_at=self._outage[0],
             outage_ended_at=self._outage[1],
             has_unreachable_peer=bool(self._unreachable_peers),
+            reconnected_at=min(reconnected_at, self._outage[1] + _MAXIMUM_GATEWAY_SECONDS),
         )
 
     def require_majority(self, *, tolerated_seconds: float = 0.0) -> None:
