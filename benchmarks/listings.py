@@ -94,12 +94,9 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
     write_hashed_file(paths.seed, dump)
 
 
-async def wait_for_ranking(admin_directory: Path) -> None:
+async def wait_for_replica(admin_directory: Path) -> None:
     async with AdminClient(admin_directory, timeout_seconds=600) as client:
         await client.invite_site("site-0")
-        start = time.monotonic()
-        await client.find_best_versions()
-        print(f"ranking after the replica's start: {time.monotonic() - start:.1f} s", flush=True)
 
 
 def measure_commands(admin_directory: Path) -> None:
@@ -125,7 +122,7 @@ def main() -> None:
             [sys.executable, "-m", "mtfed", "coordinator", "run", directory / "replica"]
         ) as replica:
             try:
-                asyncio.run(wait_for_ranking(directory / "admin"))
+                asyncio.run(wait_for_replica(directory / "admin"))
                 measure_commands(directory / "admin")
             finally:
                 replica.terminate()

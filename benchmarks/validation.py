@@ -46,7 +46,7 @@ def summarize_sites(task: TaskSettings, sites: SiteRows, seed: int | None) -> Va
     total = create_statistics(None)
     for rows, key in zip(sites, keys, strict=True):
         terms = create_statistics(None)
-        add_validation_terms(terms, create_validation_report(task, *rows, noise_key=key), "", None)
+        add_validation_terms(terms, create_validation_report(task, *rows, noise_key=key))
         flatten_statistics(total)[:] += flatten_statistics(terms)
     summary = create_task_type(task).summarize_validation(total, coverage=1)
     assert summary is not None

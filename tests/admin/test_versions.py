@@ -9,7 +9,6 @@ import pytest
 import mtfed
 from mtfed.admin.backup import open_backup
 from mtfed.cli.output import format_time
-from mtfed.learning.ranking import WARMUP_VERSION_COUNT
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError
@@ -126,9 +125,7 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
     splits = labels.select("subject_id", split=is_validation.replace_strict({True: "tuning", False: "train"}))
     splits.write_parquet(data_directory / "metadata" / "subject_splits.parquet", mkdir=True)
     tasks = {task: settings | {"quorum": 1} for task, settings in TASKS.items()}
-    path = write_federation(
-        tmp_path, last_version=WARMUP_VERSION_COUNT + 1, minimum_site_count=1, tasks=tasks
-    )
+    path = write_federation(tmp_path, last_version=32, minimum_site_count=1, tasks=tasks)
     async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
         await cluster.add_sites({"alpha": data_directory})
         (alert,) = list_task_alerts(await wait_for_status(cluster.admin_directory, list_task_alerts))

@@ -103,6 +103,7 @@ class Federation:
         self.model = self.model or create_initial_model(self.layout, self.definition.seed)
         self.manifest = create_genesis_manifest(self.definition, settings=self.settings, model=self.model)
         self.optimizer_state = None
+        self.initial_encoder = self.model.encoder
         self.retraining_count = 0
 
     def plan_round(self, *, previous_quorums=None, retry_rms=()):
@@ -166,6 +167,7 @@ class Federation:
             parent_hash=hash_bytes(encode(self.manifest)),
             parent=self.model,
             optimizer_state=self.optimizer_state,
+            initial_encoder=self.initial_encoder,
             receipts=self.create_receipts(plan, payloads),
             read_payload=lambda receipt: read_once(receipt.site_id),
             **options,

@@ -42,7 +42,7 @@ def test_the_manifest_has_the_metrics_and_the_coverage_of_the_sites_that_deliver
     plan, reports = federation.plan_round(), create_reports(BINARY, draw_sites(BINARY, len(site_ids), 500))
     results = {site_id: federation.create_result(plan, site_id) for site_id in site_ids}
     for result, report in zip(results.values(), reports, strict=True):
-        add_validation_terms(result.tasks["common"], report, plan.base_model_hash, None)
+        add_validation_terms(result.tasks["common"], report)
     heads = federation.commit_results(plan, results).manifest.heads
     summary, counts = heads["common"].parent_validation, federation.label_counts
     assert (summary.site_count, summary.subject_count) == (len(site_ids), 500 * len(site_ids))

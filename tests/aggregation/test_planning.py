@@ -6,7 +6,7 @@ from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, select_members
-from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.directive import get_state
 from mtfed.learning.state import read_state
 from mtfed.learning.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
@@ -206,19 +206,3 @@ def test_a_plan_of_an_earlier_format_version_is_refused(format_version):
     assert decode_plan(encode(plan)) == plan
     with pytest.raises(OutdatedPlanError, match=f"version {format_version},"):
         decode_plan(encode(replace(plan, format_version=format_version)))
-
-
-def test_a_later_cycle_has_a_stronger_decay_only_while_no_head_is_stale():
-    """The decay would erase features that only the stale head needs."""
-    federation = Federation(label_counts={site_id: dict.fromkeys(TASKS, 50) for site_id in SITE_IDS})
-    while not read_state(federation.commit_round().manifest).cycle.has_ended:
-        pass
-    federation.retraining_count += 1
-    fresh_plan = federation.plan_round()
-    federation.settings = Settings(tasks=TASKS | {"rare": replace(TASKS["rare"], quorum=len(SITE_IDS) + 1)})
-    assert federation.commit_round().manifest.stale_tasks == ("rare",)
-    stale_plan = federation.plan_round()
-    assert (
-        get_directive(fresh_plan).weight_decay / get_directive(fresh_plan).rate
-        > 3 * get_directive(stale_plan).weight_decay / get_directive(stale_plan).rate
-    )

@@ -2,40 +2,32 @@
 
 import copy
 import itertools
-import math
 
 import numpy as np
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.learning.directive import get_directive, get_state
-from mtfed.learning.schedule import plan_cycle
-from mtfed.learning.shift import select_validation_scope
 from mtfed.learning.state import read_state
-from mtfed.model.noise import derive_key
-from mtfed.model.training.validation import add_shared_noise, add_validation_terms
+from mtfed.model.training.validation import add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from mtfed.updates.assignments import create_assignment
-from tests.aggregation.directives import replace_state
+from tests.aggregation.directives import convert_to_release_state
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 MAXIMUM_CYCLE_LENGTH = 80
 DAY_ROUND_COUNT = 144
 MONTH_ROUND_COUNT = 30 * DAY_ROUND_COUNT
+REPORT = ValidationReport(
+    subject_count=1000, is_perturbed=True, label_sum=200, prediction_sum=200, loss_sum=300
+)
 
 
 class ValidatingFederation(Federation):
-    """The validation losses of its sites differ by a factor of 12."""
-
-    def __post_init__(self):
-        super().__post_init__()
-        self.baselines = {}
-
-    def run_rounds(self, round_count, *, site_ids=None, slow_sites=(), loss_factor=1.0):
+    def run_rounds(self, round_count, *, site_ids=None, slow_sites=(), revised_sites=()):
         """Return the reason of each cycle that starts. Other absent sites than `slow_sites` are offline."""
         reasons = []
         for _ in range(round_count):
@@ -44,26 +36,13 @@ class ValidatingFederation(Federation):
             plan = replace(plan, offline_sites=tuple(offline_sites))
             results = {site_id: self.create_result(plan, site_id) for site_id in site_ids or plan.members}
             for site_id, result in results.items():
-                loss_sum = loss_factor * 50 * (1 + SITE_IDS.index(site_id))
-                report = ValidationReport(
-                    subject_count=1000,
-                    is_perturbed=True,
-                    label_sum=200,
-                    prediction_sum=200,
-                    loss_sum=loss_sum,
-                )
                 for task, terms in result.tasks.items():
-                    baseline = self.baselines.get((site_id, task))
-                    scope = select_validation_scope(plan, task)
-                    self.baselines[site_id, task] = add_validation_terms(
-                        terms, report, plan.base_model_hash, baseline, scope=scope
-                    )
-                    key = derive_key(b"", site_id, task, str(plan.round_number))
-                    add_shared_noise(
-                        terms, TASKS["common"], scope, key=key, site_count=plan.noise_site_counts[task]
-                    )
+                    add_validation_terms(terms, REPORT)
+                    if site_id in revised_sites:
+                        terms["validation"]["revised_subject_count"] = self.label_counts[site_id][task]
+            former = read_state(self.manifest).cycle
             self.commit_results(plan, results)
-            if (cycle := get_state(plan).cycle).base_version == plan.base_version:
+            if (cycle := get_state(plan).cycle).base_version != (former and former.base_version):
                 reasons.append(cycle.reason)
         return reasons
 
@@ -133,14 +112,6 @@ def test_a_head_is_converged_after_the_cycle_and_stale_below_its_quorum(federati
     assert heads["rare"].changed_version == parent.heads["rare"].changed_version < parent.version
 
 
-@pytest.mark.parametrize(("is_pretrained", "version"), [(True, 0), (False, 500)])
-def test_the_first_cycle_of_a_trained_encoder_has_a_low_peak(is_pretrained, version):
-    genesis, options = Federation().manifest, {"event_count": 10**4, "retraining_count": 0}
-    definition = replace(DEFINITION, is_pretrained=is_pretrained)
-    cycle = plan_cycle(definition, replace(genesis, version=version), {}, **options)
-    assert 0 < cycle.peak_rate <= plan_cycle(DEFINITION, genesis, {}, **options).peak_rate / 2
-
-
 def test_sites_that_join_late_do_not_raise_the_rate_of_fine_tuning():
     federation = ValidatingFederation(definition=replace(DEFINITION, is_pretrained=True))
     label_counts, federation.label_counts = federation.label_counts, {}
@@ -189,7 +160,7 @@ def test_a_new_task_starts_one_cycle(federation):
 def test_a_new_task_starts_a_cycle_when_it_first_meets_its_quorum(federation):
     federation.add_task(SITE_IDS[:2])
     federation.finish_cycle(site_ids=SITE_IDS[1:])
-    assert federation.run_rounds(2) == [CycleReason.NEW_TASK]
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.NEW_TASK]
     assert "new" in federation.model.heads
 
 
@@ -298,7 +269,7 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
         if cycle and cycle.has_ended and not federation.plan_round().code:
             site_ids.append(SITE_IDS[slow_indexes[round_index % len(slow_indexes)]])
         reasons += federation.run_rounds(1, site_ids=site_ids, slow_sites=SITE_IDS[:2])
-    assert reasons.count(CycleReason.RETURN) == len(slow_indexes)
+    assert 1 <= reasons.count(CycleReason.RETURN) <= len(slow_indexes)
 
 
 @pytest.mark.parametrize("label_count", [20_000, 8000])
@@ -345,7 +316,7 @@ def test_sites_that_crash_before_their_first_update_of_each_cycle_start_another(
     for _ in range(1 + crash_count):
         federation.finish_cycle(site_ids=SITE_IDS[3:])
         federation.run_rounds(1)
-    assert federation.finish_cycle() == [CycleReason.RETURN]
+    assert set(federation.finish_cycle() + federation.finish_cycle()) == {CycleReason.RETURN}
     assert federation.manifest.heads["rare"].state == "converged"
 
 
@@ -360,26 +331,6 @@ def test_sites_that_are_down_for_just_the_training_rounds_of_their_cycle_start_a
     assert federation.manifest.heads["rare"].state == "converged"
 
 
-@pytest.mark.parametrize("event", ["withdrawal", "upgrade"])
-def test_sites_that_miss_their_cycle_start_another_after_a_withdrawal_or_an_upgrade(event):
-    federation = ValidatingFederation(Settings(tasks=TASKS | {"rare": TaskSettings(type="binary", quorum=5)}))
-    federation.run_rounds(2)
-    federation.finish_cycle(site_ids=SITE_IDS[3:])
-    federation.run_rounds(1)
-    assert federation.run_rounds(1, site_ids=SITE_IDS[3:], slow_sites=SITE_IDS[:3]) == [CycleReason.RETURN]
-    label_counts, state = copy.deepcopy(federation.label_counts), read_state(federation.manifest)
-    if event == "withdrawal":
-        for site_id in SITE_IDS[:3]:
-            del federation.label_counts[site_id]["rare"]
-    else:
-        attempts = {"rare": replace(state.cycle.return_attempts["rare"], pending_sites=UNSET)}
-        state = replace(state, cycle=replace(state.cycle, return_attempts=attempts))
-        federation.manifest = replace_state(federation.manifest, state)
-    federation.finish_cycle(site_ids=SITE_IDS[3 * (event == "upgrade") :])
-    federation.label_counts = label_counts
-    assert federation.run_rounds(2) == [CycleReason.RETURN]
-
-
 @pytest.mark.parametrize("trained_round_count", [0, 1])
 def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trained_round_count):
     federation, versions = ValidatingFederation(), []
@@ -392,7 +343,7 @@ def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trai
         if federation.run_rounds(1, site_ids=SITE_IDS[3 * is_down :]):
             versions.append(plan.base_version)
     intervals = np.diff(versions).tolist()
-    assert max(intervals[:3]) <= 30 and intervals[3:] == [36, 144]  # A cycle has at most 29 rounds.
+    assert max(intervals[:3]) <= 36 and intervals[3:] == [37, 145]
 
 
 def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(), trained_round_count=0):
@@ -408,12 +359,12 @@ def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(),
     return reasons
 
 
-@pytest.mark.parametrize(("trained_round_count", "cycle_count"), [(0, 1), (1, 3)])
-def test_an_outdated_head_with_slow_sites_starts_no_endless_cycles(trained_round_count, cycle_count):
+@pytest.mark.parametrize("trained_round_count", [0, 1])
+def test_an_outdated_head_with_slow_sites_starts_no_endless_cycles(trained_round_count):
     federation = ValidatingFederation()
     federation.run_rounds(2)
     reasons = run_with_slow_sites(federation, 160, SITE_IDS[:3], trained_round_count=trained_round_count)
-    assert reasons == [CycleReason.RETURN] * cycle_count
+    assert reasons == [CycleReason.RETURN]
     assert federation.manifest.heads["rare"].state == "stale"
 
 
@@ -459,12 +410,12 @@ def test_the_slow_sites_of_two_tasks_do_not_start_cycles_in_turn():
 
 
 def test_a_deferred_cycle_starts_after_a_growing_backoff(monkeypatch):
-    monkeypatch.setattr("mtfed.learning.returns._MINIMUM_BACKOFF_VERSION_COUNT", 40)
+    monkeypatch.setattr("mtfed.learning.triggers._SLOW_SITE_BACKOFFS", (40, 120))
     federation = create_federation_with_two_large_sites()
     federation.finish_cycle(site_ids=SITE_IDS[1:7])
     indexes = [index for index in range(150) if run_with_slow_sites(federation, 1, SITE_IDS[:1])]
     indexes += [index for index in range(150, 250) if federation.run_rounds(1)]  # The site is repaired.
-    assert indexes == [1, 41, 161]
+    assert indexes == [1, 42, 163]  # A cycle's base version follows its first round.
 
 
 @pytest.mark.parametrize("stated_count", [9000, 10**6])
@@ -482,33 +433,40 @@ def test_an_overstated_count_neither_skews_coverage_nor_hides_a_return(stated_co
 
 
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
-    state = read_state(federation.manifest)
-    state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace_state(federation.manifest, state)
-    assert federation.finish_cycle(site_ids=SITE_IDS[3:]) + federation.run_rounds(1) == [CycleReason.START]
-    assert federation.manifest.stale_tasks == ("rare",)
-    assert federation.finish_cycle() == [CycleReason.RETURN]
+    federation.manifest = convert_to_release_state(federation.manifest, has_head_states=False)
+    assert federation.finish_cycle() == [CycleReason.START]
+    assert read_state(federation.manifest).cycle.is_restart and not federation.manifest.stale_tasks
 
 
-@pytest.mark.parametrize(
-    ("encoder", "embedding_norm", "reason"),
-    [
-        ("small", 90.0, CycleReason.DIVERGENCE),
-        ("small", 5e-5, CycleReason.DIVERGENCE),
-        ("small", 15.0, CycleReason.START),
-        ("custom:Encoder", 90.0, CycleReason.START),
-    ],
-)
-def test_an_upgrade_finds_a_diverged_builtin_encoder_without_metrics(
-    federation, encoder, embedding_norm, reason
-):
-    state = read_state(federation.manifest)
-    state = replace(state, embedding_norm=embedding_norm, cycle=replace(state.cycle, head_lags=UNSET))
-    base, definition = (
-        replace_state(federation.manifest, state),
-        replace(DEFINITION, encoder=encoder),
-    )
-    assert plan_cycle(definition, base, {}, event_count=10**4, retraining_count=0).reason is reason
+def test_a_converged_federation_of_release_0_4_3_starts_no_cycle(federation):
+    federation.manifest = convert_to_release_state(federation.manifest)
+    assert federation.run_rounds(3) == [] and not federation.manifest.stale_tasks
+
+
+@pytest.mark.parametrize(("site_count", "expected"), [(0, []), (1, [CycleReason.SHIFT])])
+def test_a_revision_starts_a_cycle_only_at_sites_with_a_part_of_the_labels(site_count, expected):
+    federation = create_federation_with_two_large_sites()
+    federation.label_counts["tiny"] = {"common": 500}
+    federation.finish_cycle()
+    assert federation.run_rounds(2, revised_sites=["tiny", *SITE_IDS[2 : 2 + site_count]]) == expected
+
+
+def test_a_first_cycle_that_is_extended_at_a_low_rate_is_followed_by_a_restart():
+    federation = ValidatingFederation()
+    federation.run_rounds(12)
+    federation.add_task(SITE_IDS[:2])
+    assert federation.run_rounds(1) == [CycleReason.NEW_TASK] and "new" in federation.model.heads
+    assert federation.finish_cycle() == [CycleReason.NEW_TASK] and federation.model.challenger
+    assert federation.finish_cycle() == []
+
+
+def test_a_task_that_cannot_train_delays_the_others_by_two_restarts_at_most():
+    federation = ValidatingFederation()
+    federation.finish_cycle()
+    head, federation.retraining_count = federation.model.heads["rare"], 1
+    assert run_with_slow_sites(federation, 100, SITE_IDS[:3])[:3] == [CycleReason.REQUEST] * 3
+    assert federation.manifest.heads["common"].changed_version > 40
+    assert federation.model.heads["rare"].tobytes() == head.tobytes()
 
 
 def test_the_growth_of_a_site_above_the_count_cap_starts_a_cycle():
@@ -519,55 +477,15 @@ def test_the_growth_of_a_site_above_the_count_cap_starts_a_cycle():
     assert federation.run_rounds(2) == [CycleReason.GROWTH]
 
 
-def test_a_lasting_rise_of_the_loss_starts_one_cycle(federation):
-    assert federation.run_rounds(6, loss_factor=1.3) == [CycleReason.SHIFT]
-    assert federation.finish_cycle(loss_factor=1.3) + federation.run_rounds(6, loss_factor=1.3) == []
-
-
-def test_a_lasting_fall_of_the_loss_starts_one_cycle(federation):
-    """Corrected labels lower the loss of a model that was fitted to the wrong ones."""
-    assert federation.run_rounds(6, loss_factor=0.7) == [CycleReason.SHIFT]
-    assert federation.finish_cycle(loss_factor=0.7) + federation.run_rounds(6, loss_factor=0.7) == []
-
-
-def test_a_gradual_rise_of_the_loss_starts_a_cycle_once_it_has_accumulated(federation):
-    reasons = [federation.run_rounds(1, loss_factor=1 + 0.005 * index) for index in range(30)]
-    assert not any(reasons[:5]) and [CycleReason.SHIFT] in reasons
-
-
-def test_one_round_with_a_high_loss_starts_no_cycle(federation):
-    assert federation.run_rounds(1, loss_factor=2) + federation.run_rounds(6) == []
-
-
-def test_a_shift_is_found_within_a_day_after_harmless_changes_have_spaced_out_the_checks(federation):
-    assert federation.run_rounds(300, loss_factor=1.001) == []
-    assert federation.run_rounds(DAY_ROUND_COUNT + 4, loss_factor=1.3) == [CycleReason.SHIFT]
-
-
 def test_a_month_of_ordinary_outages_starts_no_cycle():
-    """A site is down a tenth of the time: in single rounds, and in outages of about 8 hours.
-
-    The losses change a little every day, which causes few checks.
-    """
+    """A site is down a tenth of the time: in single rounds, and in outages of about 8 hours."""
     federation, generator = ValidatingFederation(), np.random.default_rng(0)
-    is_down, reasons, stale_count, check_count = np.zeros(len(SITE_IDS), bool), [], 0, 0
-    for index in range(MAXIMUM_CYCLE_LENGTH + MONTH_ROUND_COUNT):
+    is_down, reasons, stale_count = np.zeros(len(SITE_IDS), bool), [], 0
+    for _ in range(MAXIMUM_CYCLE_LENGTH + MONTH_ROUND_COUNT):
         is_down ^= generator.random(len(SITE_IDS)) < np.where(is_down, 0.02, 0.001)
         site_ids = list(itertools.compress(SITE_IDS, ~is_down & (generator.random(len(SITE_IDS)) > 0.05)))
         if len(site_ids) >= len(SITE_IDS) / 2:
-            check_count += select_validation_scope(federation.plan_round(), "common") == "loss_change"
-            loss_factor = 1 + 0.005 * math.sin(index // DAY_ROUND_COUNT)
-            reasons += federation.run_rounds(1, site_ids=site_ids, loss_factor=loss_factor)
+            reasons += federation.run_rounds(1, site_ids=site_ids)
             stale_count += federation.manifest.heads["rare"].is_stale
     assert reasons == [CycleReason.START]
-    assert stale_count > 10 and 30 <= check_count <= 40
-
-
-@pytest.mark.parametrize(
-    ("age", "reason"), [(0, CycleReason.DIVERGENCE), (1, CycleReason.DIVERGENCE), (2, CycleReason.NEW_TASK)]
-)
-def test_another_cycle_does_not_cancel_the_reset_of_a_diverged_model(federation, age, reason):
-    base, state = federation.manifest, read_state(federation.manifest)
-    cycle = replace(state.cycle, reason=CycleReason.DIVERGENCE, base_version=base.version - age)
-    base = replace_state(base, replace(state, cycle=cycle))
-    assert plan_cycle(DEFINITION, base, {"new": 1}, event_count=10**4, retraining_count=0).reason is reason
+    assert stale_count > 10

@@ -39,7 +39,7 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     converged = await run_until_version(cluster, 2 * SNAPSHOT_INTERVAL)
     status = await cluster.admin.get_status()
     assert (status.cycle.state, status.cycle.reason) == ("converged", CycleReason.START)
-    assert "Converged" in await run_command("status", *options)
+    assert "rounds only validate" in await run_command("status", *options)
     trained_tasks = {task for task, head in converged.heads.items() if head.changed_version}
     assert trained_tasks and {status.tasks[task].state for task in trained_tasks} == {"converged"}
     (last_trained_version,) = {converged.heads[task].changed_version for task in trained_tasks}
@@ -53,8 +53,9 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     assert (await cluster.admin.get_status()).cycle == admin_api.CycleStatus(
         state="training",
         reason=CycleReason.REQUEST,
-        base_version=converged.version,
+        base_version=converged.version + 1,
         has_pending_request=False,
+        challenger="training",
     )
     assert retrained.model_hash != converged.model_hash
     assert {retrained.heads[task].state for task in trained_tasks} == {"fresh"}

@@ -69,4 +69,4 @@ async def test_a_site_that_is_down_for_just_the_training_rounds_starts_another_c
     assert cycle.reason is CycleReason.RETURN and not cycle.has_ended
     await restart_site()
     cycle = await run_rounds(1, encoder_quorum=3)
-    assert (cycle.reason, cycle.base_version) == (CycleReason.RETURN, version - 1)
+    assert (cycle.reason, cycle.base_version) == (CycleReason.RETURN, version)

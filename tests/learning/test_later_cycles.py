@@ -1,25 +1,77 @@
-"""A cycle after the first ends about as well as a first cycle on the same data."""
+"""A later cycle trains a challenger, which users get only if a held-out comparison prefers it."""
+
+import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.special import expit
 
+from mtfed.codec import hash_head, hash_model
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning.challenger import QUORUM_TIMEOUT_ROUND_COUNT
+from mtfed.learning.directive import get_state
+from mtfed.learning.state import read_state
+from mtfed.protocol.learning import CycleReason
+from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
     compute_skill,
     create_federation,
+    create_migrated_version,
     create_rows,
+    define_outcome,
     define_value,
     finish_cycle,
 )
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+LABELS = {"value": define_value(0), "rare": define_outcome(-1, 1)}
+TASKS = {"value": REGRESSION, "rare": BINARY}
+HOLDOUT = create_rows(4000, LABELS, seed=1000)
+CRASHED_SITES = {"site-0", "site-1", "site-2"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a growth cycle has a quarter of the rate")
+def set_site(federation, index, rows):
+    federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, rows.row_count * 4 // 5))
+
+
+def create_sites(directory, labels=LABELS, *, site_count=3, subject_count=800, policy=None, seed=0):
+    federation = create_federation(directory, {task: TASKS[task] for task in labels}, [], policy)
+    for index in range(site_count):
+        set_site(federation, index, create_rows(subject_count, labels, seed=seed + index))
+    return federation
+
+
+def create_rare_task_sites(directory):
+    """Return a converged federation in which 7 of 9 sites have the task `rare`."""
+    federation = create_sites(directory, site_count=7, subject_count=250)
+    for index in (7, 8):
+        set_site(federation, index, create_rows(250, {"value": LABELS["value"]}, seed=index))
+    finish_cycle(federation)
+    return federation
+
+
+def hash_served_model(federation):
+    return hash_model(dataclasses.replace(federation.model, challenger=None))
+
+
+def run_challenger(federation, **options):
+    """Run the cycle that is due, during which the served model must not change. Return the cycle."""
+    served_hash = hash_served_model(federation)
+    for _ in range(2):
+        if federation.model.challenger is None:
+            federation.run_round(**options)
+    assert federation.model.challenger, "no challenger has started"
+    while federation.model.challenger:
+        assert hash_served_model(federation) == served_hash
+        federation.run_round(**options)
+    return federation.state.cycle
+
+
 def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(tmp_path, monkeypatch):
     def draw_outcome(values, generator):
         return generator.random(len(values)) < expit(-2 + values[:, 0] + 1.5 * values[:, 1] * values[:, 2])
@@ -36,12 +88,11 @@ def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(
     finish_cycle(federation)
     for index, rows in enumerate(datasets):
         federation.set_dataset(f"site-{index:02}", SiteDataset.split_at(rows, rows.row_count))
-    federation.run_round()
-    finish_cycle(federation)
+    assert run_challenger(federation).reason is CycleReason.GROWTH
     assert compute_skill(federation, "death", holdout) > 0.9 * compute_skill(control, "death", holdout)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the regressions weaken the input decay")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the sites have no validation subjects")
 def test_an_outcome_beside_precise_regressions_keeps_its_skill_with_200_codes(tmp_path, monkeypatch):
     def draw_outcome(values, generator):
         return generator.random(len(values)) < expit(-1 + 0.7 * values[:, :4].sum(1))
@@ -61,3 +112,163 @@ def test_an_outcome_beside_precise_regressions_keeps_its_skill_with_200_codes(tm
         skills.append(compute_skill(federation, "death", holdout))
         assert skills[-1] > skills[0] - 0.01, skills
         federation.retraining_count += 1
+
+
+def test_a_worse_challenger_is_discarded_and_starts_no_other(tmp_path):
+    federation = create_sites(tmp_path)
+    finish_cycle(federation)
+    manifest = federation.manifest
+    federation.retraining_count += 1
+    while get_state(federation.open_round()).cycle.phase != "comparison":
+        federation.run_round()
+    federation.model.challenger.heads["value"][:-1] *= 0.7
+    cycle = run_challenger(federation)
+    assert cycle.outcome == "discarded"
+    assert cycle.gains["value"].value < -3 * cycle.gains["value"].standard_error
+    for _ in range(3):
+        latest = federation.run_round()
+        assert (latest.model_hash, federation.state.tasks) == (
+            manifest.model_hash,
+            read_state(manifest).tasks,
+        )
+    assert latest.heads["value"].changed_version == manifest.heads["value"].changed_version
+
+
+@pytest.mark.parametrize("round_count", [6, 40], ids=["during the cycle", "after it"])
+def test_revised_labels_start_a_challenger_that_is_promoted(tmp_path, round_count):
+    federation = create_sites(tmp_path, LABELS | {"value": define_value(2)})
+    while (
+        federation.manifest.version < round_count and not read_state(federation.run_round()).cycle.has_ended
+    ):
+        pass
+    for index in range(3):
+        set_site(federation, index, create_rows(800, LABELS, seed=index))
+    finish_cycle(federation)
+    cycle = run_challenger(federation)
+    assert (cycle.reason, cycle.outcome) == (CycleReason.SHIFT, "promoted")
+    assert compute_skill(federation, "value", HOLDOUT) > 0.75
+    manifest = [federation.run_round() for _ in range(2)][-1]
+    assert read_state(manifest).cycle.has_ended
+    assert manifest.heads["value"].parent_validation.r2 > 0.7
+
+
+def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_path):
+    federation = create_sites(tmp_path)
+    for index in range(3):
+        rows = create_rows(800, LABELS, seed=index)
+        rows.features[:, 1] = 0
+        set_site(federation, index, rows)
+    finish_cycle(federation)
+    assert compute_skill(federation, "rare", HOLDOUT) < 0.03
+    for index in range(3):
+        set_site(federation, index, create_rows(800, LABELS, seed=index))
+    assert run_challenger(federation).reason is CycleReason.SHIFT
+    assert compute_skill(federation, "rare", HOLDOUT) > 0.12
+
+
+def test_nightly_appends_start_a_cycle_only_once_they_have_added_a_fifth(tmp_path):
+    federation, datasets = create_sites(tmp_path), [create_rows(1000, LABELS, seed=seed) for seed in range(3)]
+
+    def append_subjects(count):
+        for index, rows in enumerate(datasets):
+            dataset = SiteDataset(rows.select_rows(slice(count)), rows.select_rows(slice(900, None)))
+            federation.set_dataset(f"site-{index}", dataset)
+
+    append_subjects(500)
+    finish_cycle(federation)
+    for count in range(510, 620, 10):
+        append_subjects(count)
+        assert read_state(federation.run_round()).cycle.has_ended
+    assert read_state(federation.run_round()).cycle.reason is CycleReason.GROWTH
+
+
+def test_a_crash_of_3_of_7_sites_during_a_challenger_keeps_the_rare_head_until_they_return(tmp_path):
+    federation = create_rare_task_sites(tmp_path)
+    layout, skill = federation.definition.layout, compute_skill(federation, "rare", HOLDOUT)
+    head_hash = hash_head(layout, federation.model, "rare")
+    federation.retraining_count += 1
+    for _ in range(4):
+        federation.run_round()
+    assert run_challenger(federation, absent_sites=CRASHED_SITES).outcome == "incomplete"
+
+    # The next challenger continues from the incumbent, so the other task does not wait for those sites.
+    cycle = run_challenger(federation, absent_sites=CRASHED_SITES)
+    assert not cycle.is_restart and cycle.outcome != "incomplete"
+    assert federation.manifest.stale_tasks == ("rare",)
+    assert hash_head(layout, federation.model, "rare") == head_hash
+    assert compute_skill(federation, "rare", HOLDOUT) > skill - 0.02
+
+
+def test_a_promotion_waits_for_the_quorum_of_every_head_that_it_changes(tmp_path):
+    federation = create_rare_task_sites(tmp_path)
+    federation.forgetting_count += 1
+    while get_state(federation.open_round()).cycle.phase != "comparison":
+        federation.run_round()
+    for _ in range(QUORUM_TIMEOUT_ROUND_COUNT - 1):
+        federation.run_round(absent_sites=CRASHED_SITES)
+        assert federation.model.challenger
+    manifest = federation.run_round()
+    assert [head.changed_version for head in manifest.heads.values()] == [manifest.version] * 2
+
+
+def test_a_forgetting_cycle_gives_the_same_model_whatever_the_revoked_sites_data(tmp_path):
+    """Each site's noise depends on the base version's hash, so the second run repeats the first's hashes."""
+    models = []
+    for seed in (3, 4):
+        federation = create_sites(tmp_path, subject_count=300)
+        set_site(federation, 3, create_rows(300, LABELS | {"value": define_value(seed)}, seed=seed))
+        for _ in range(32):
+            federation.run_round()
+        del federation.label_counts["site-3"]
+        federation.apply_settings(federation.manifest.settings)
+        federation.forgetting_count += 1
+        trainers = federation._trainers
+        for trainer in trainers.values():
+            run_round = trainer.run_round
+            trainer.run_round = lambda base, assignment, run_round=run_round, **options: run_round(
+                base, replace(assignment, base_model_hash="0" * 64), **options
+            )
+        incumbent_hash = hash_served_model(federation)
+        assert run_challenger(federation).outcome == "promoted"
+        assert federation.manifest.is_forgetting
+        state = federation.state
+        models.append((incumbent_hash, hash_model(federation.model), state.tasks, state.affinity))
+    assert models[0][0] != models[1][0] and models[0][1:] == models[1][1:]
+
+
+def test_forgetting_removes_a_head_that_lacks_its_quorum_and_trains_it_once_it_has_that(tmp_path):
+    federation = create_rare_task_sites(tmp_path)
+    federation.forgetting_count += 1
+    assert run_challenger(federation, absent_sites=CRASHED_SITES).outcome == "promoted"
+    assert list(federation.model.heads) == ["value"] and federation.manifest.heads["rare"].is_untrained
+    assert run_challenger(federation).reason is CycleReason.NEW_TASK
+    assert compute_skill(federation, "rare", HOLDOUT) > 0.1
+
+
+def test_a_migration_replaces_a_challenger_and_keeps_the_metrics_of_its_parent(tmp_path):
+    federation = create_sites(tmp_path)
+    finish_cycle(federation)
+    tasks = federation.state.tasks
+    federation.retraining_count += 1
+    for _ in range(3):
+        federation.run_round()
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path)
+    federation.definition = federation.definition.apply_specification(federation.model.specification)
+    assert federation.model.challenger is None and federation.state.tasks == tasks
+    assert federation.manifest.heads["value"].parent_validation.r2 > 0.7
+    cycle = get_state(federation.open_round()).cycle
+    assert (cycle.reason, cycle.is_restart) == (CycleReason.MIGRATION, True)
+
+
+def test_sites_with_a_budget_compare_the_models_and_pay_for_it(tmp_path):
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=20, round_count=80))
+    federation = create_sites(tmp_path, subject_count=2000, policy=policy)
+    finish_cycle(federation)
+    federation.model = dataclasses.replace(
+        federation.model, heads={task: 0 * head for task, head in federation.model.heads.items()}
+    )
+    federation.retraining_count += 1
+    cycle = run_challenger(federation)
+    assert (
+        cycle.outcome == "promoted" and cycle.gains["value"].value > 2 * cycle.gains["value"].standard_error
+    )

@@ -7,14 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.state import read_state
-from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import finish_cycle
 from tests.learning.test_stability import TASKS, compute_lowest_r2, create_validating_sites
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-def test_a_task_that_was_removed_during_a_divergence_cycle_returns_with_a_cleared_head(tmp_path):
+def test_a_task_that_was_removed_while_a_diverged_model_was_replaced_gets_a_new_head(tmp_path):
     federation, generator = create_validating_sites(tmp_path), np.random.default_rng(0)
     for _ in range(4):
         settings = federation.run_round().settings
@@ -26,9 +25,8 @@ def test_a_task_that_was_removed_during_a_divergence_cycle_returns_with_a_cleare
     federation.apply_settings(replace(settings, tasks=dict(list(TASKS.items())[2:])))
     federation.retraining_count += 1
     finish_cycle(federation)
-    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
+    assert read_state(federation.manifest).cycle.outcome == "promoted"
     federation.apply_settings(settings)
-    idle_tasks = federation.open_round().untrained_tasks
+    assert not federation.model.heads.keys() & list(TASKS)[:2]
     finish_cycle(federation)
     assert compute_lowest_r2(federation) > 0.75
-    assert idle_tasks == tuple(TASKS)[:2]

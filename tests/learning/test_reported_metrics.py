@@ -5,22 +5,21 @@ import re
 
 import numpy as np
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.ranking import VersionRanking
-from mtfed.learning.state import read_state
+from mtfed.learning.served_metrics import find_best_versions, list_task_alerts
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.training.validation import validate_model
 from mtfed.protocol.base import encode
-from mtfed.protocol.learning import CycleReason, TaskSettings
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.listings import extract_validation
-from mtfed.protocol.validation import TaskValidation
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.tasks import create_task_type
-from tests.aggregation.directives import replace_state
+from tests.aggregation.directives import convert_to_release_state
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -122,11 +121,9 @@ def test_a_converged_model_is_scored_again_if_release_0_4_0_scored_it(tmp_path):
     federation = create_federation(tmp_path, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
     finish_cycle(federation)
-    state = read_state(federation.manifest)
-    expected = state.cycle.validations["value"].summary
-    stored = {"value": TaskValidation(summary=replace(expected, r2=0.99, is_clipped=None))}
-    state = replace(state, cycle=replace(state.cycle, validations=stored))
-    federation.manifest = replace_state(federation.manifest, state)
+    expected = federation.state.validations["value"].summary
+    stored = {"value": {"summary": to_builtins(replace(expected, r2=0.99, is_clipped=None))}}
+    federation.manifest = convert_to_release_state(federation.manifest, validations=stored)
     assert federation.run_round().heads["value"].parent_validation.r2 == pytest.approx(expected.r2, abs=0.01)
 
 
@@ -146,128 +143,49 @@ def test_a_large_site_validates_on_every_subject_and_every_prediction_time(tmp_p
         assert report.label_sum / subject_count == pytest.approx(1 / 3, abs=0.03)
 
 
-@pytest.mark.parametrize("reason", [CycleReason.SHIFT, CycleReason.REQUEST])
-def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_on_them(tmp_path, reason):
-    def define_labels(index, weight):
-        return {
-            "sepsis": lambda values, generator: (
-                generator.logistic(size=len(values)) < weight * values[:, index]
-            )
-        }
-
-    def rank_cycle():
-        while True:
-            ranking.add_version(extract_validation(encode(federation.run_round())))
-            cycle = read_state(federation.manifest).cycle
-            if cycle.has_ended and cycle.base_version >= first_version:
-                return cycle
-
-    federation, ranking, first_version = (
-        create_federation(tmp_path, {"sepsis": BINARY}, []),
-        VersionRanking(),
-        0,
-    )
-    set_sites(federation, define_labels(0, 4))
-    rank_cycle()
-    set_sites(federation, define_labels(1, 1))
-    federation.retraining_count += reason is CycleReason.REQUEST
-    first_version = federation.manifest.version
-    assert rank_cycle().reason is reason
-    assert ranking.find_best_versions()["sepsis"].version > first_version
-    assert not ranking.list_alerts(["sepsis"])
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no site reports a change during a cycle")
-def test_a_version_from_before_a_change_of_the_labels_during_its_cycle_is_not_the_best(tmp_path):
-    federation, ranking = create_federation(tmp_path, {"value": REGRESSION}, []), VersionRanking()
-
-    def draw_new_labels(values, generator):
-        return 0.7 * (values[:, 1] + generator.normal(size=len(values)))
-
-    for draw_labels in (define_value(0), draw_new_labels):
-        set_sites(federation, {"value": draw_labels})
-        for _ in range(6):
-            ranking.add_version(extract_validation(encode(federation.run_round())))
-    assert ranking.find_best_versions()["value"].version > 6
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an untrained code hardly changes the loss")
-def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_path):
-    def draw_labels(values, generator):
-        return generator.logistic(size=len(values)) < values[:, 0] + 2 * values[:, 1]
-
-    federation = create_federation(tmp_path, {"sepsis": BINARY}, [])
-    for index in range(3):
-        rows = create_rows(1600, {"sepsis": draw_labels}, seed=index)
-        rows.features[:, 0] = 0
-        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
-    finish_cycle(federation)
-    set_sites(federation, {"sepsis": draw_labels})
-    assert not all(read_state(federation.run_round()).cycle.has_ended for _ in range(8))
-
-
-def rank_migration(directory, *, new_codes=(), value_factor=1.0, round_count=4):
-    """Replace the task's only useful code by `new_codes` after version 20, and scale their values."""
-    federation, ranking = create_federation(directory, {"value": REGRESSION}, []), VersionRanking()
+def migrate_useful_code(directory, *, new_codes=(), value_factor=1.0):
+    """Replace the task's only useful code by `new_codes` after a cycle, and scale their values."""
+    federation = create_federation(directory, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
-    for _ in range(20):
-        ranking.add_version(extract_validation(encode(federation.run_round())))
+    finish_cycle(federation)
     before = federation.definition.features
     after = (*(replace(before[0], code=code) for code in new_codes), *before[1:])
     federation.manifest, federation.model = create_migrated_version(federation, directory, after)
     federation.definition = federation.definition.apply_specification(federation.model.specification)
-    ranking.add_version(extract_validation(encode(federation.manifest)))
-    ranking.record_migration(before, after)
     for index in range(3):
         rows = create_rows(1600, {"value": define_value(0)}, seed=index)
         rows.features[:, 0] *= value_factor
         rows = dataclasses.replace(rows, features=rows.features[:, -len(after) :])
         federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
-    for _ in range(round_count):
-        ranking.add_version(extract_validation(encode(federation.run_round())))
-    return ranking
+    return federation
 
 
 @pytest.mark.parametrize("new_codes", [(), ("misspelled",)])
-def test_a_migration_that_ruins_a_task_raises_an_alert_and_its_parent_is_not_the_best(tmp_path, new_codes):
-    """The sites' updates are the same whether or not their exports still have the removed code."""
-    ranking = rank_migration(tmp_path, new_codes=new_codes, value_factor=0)
-    assert ranking.find_best_versions()["value"].version > 20
-    alert = ranking.list_alerts(["value"]).get("value", "")
-    match = re.search(
-        r"is falling: .* against (\S+) in version (\d+), .* may not suit the current data", alert
-    )
-    assert match and float(match[1]) > 0.75 and int(match[2]) <= 20
-
-
-def test_a_version_that_needs_a_replaced_code_is_not_the_best(tmp_path):
-    ranking = rank_migration(tmp_path, new_codes=("successor",), value_factor=0.1)
-    assert ranking.find_best_versions()["value"].version > 20
-    assert "may not suit the current data" in ranking.list_alerts(["value"]).get("value", "")
+def test_a_migration_that_ruins_a_task_raises_an_alert_until_a_request_accepts_it(tmp_path, new_codes):
+    federation = migrate_useful_code(tmp_path, new_codes=new_codes, value_factor=0)
+    version = federation.manifest.version
+    for run_rounds in (InProcessFederation.run_round, finish_cycle):
+        run_rounds(federation)
+        assert find_best_versions(federation.manifest)["value"].version >= version
+        alert = list_task_alerts(federation.manifest)["value"]
+        match = re.search(r"is falling: .* against (\S+) in version (\d+), which may not suit", alert)
+        assert match and float(match[1]) > 0.75 and int(match[2]) < version
+    federation.retraining_count += 1
+    assert not list_task_alerts(federation.run_round())
 
 
 def test_a_replaced_code_leaves_no_alert_once_its_successor_is_learned(tmp_path):
-    ranking = rank_migration(tmp_path, new_codes=("successor",), round_count=20)
-    assert ranking.find_best_versions()["value"].version > 20 and not ranking.list_alerts(["value"])
+    federation = migrate_useful_code(tmp_path, new_codes=("successor",))
+    assert list_task_alerts(federation.run_round())
+    finish_cycle(federation)
+    assert not list_task_alerts(federation.manifest)
 
 
-@pytest.mark.parametrize(
-    "is_converged",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="no round scores that version"
-            ),
-        ),
-    ],
-)
-def test_the_version_before_a_migration_has_metrics(tmp_path, is_converged):
+def test_the_version_before_a_migration_has_metrics(tmp_path):
     federation = create_federation(tmp_path, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
-    (finish_cycle if is_converged else InProcessFederation.run_round)(federation)
+    finish_cycle(federation)
     parent, (manifest, _) = federation.manifest, create_migrated_version(federation, tmp_path)
     validation = extract_validation(encode(manifest))
-    assert (validation.version, list(validation.tasks)) == (parent.version, ["value"])
-    assert not is_converged or validation.tasks["value"] == parent.heads["value"].parent_validation
+    assert validation.version == parent.version
+    assert validation.tasks == {"value": parent.heads["value"].parent_validation}

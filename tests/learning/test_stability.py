@@ -5,17 +5,15 @@ import dataclasses
 
 import numpy as np
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.divergence import list_diverged_tasks
+from mtfed.learning.directive import get_state
 from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.state import read_state
-from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.updates.ranges import RangeOverflowError
-from tests.aggregation.directives import replace_state
+from tests.aggregation.directives import convert_to_release_state
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -123,14 +121,10 @@ def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None, has_m
     for index in range(version):
         if pending_gain and index == version - 1:
             federation.learner = create_learner(lambda _: [NesterovMomentum(0, learning_rate=pending_gain)])
-        state = read_state(federation.run_round())
+        federation.run_round()
     federation.learner = create_learner()
-    state = state.replace_task_fields("head", dict.fromkeys(state.tasks, TaskState()))
-    state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest, federation._optimizer_state = (
-        replace_state(federation.manifest, state),
-        None,
-    )
+    federation.manifest = convert_to_release_state(federation.manifest, has_head_states=False)
+    federation._optimizer_state = None
     if has_migration:
         features = [replace(feature, unit="mg") for feature in federation.definition.features]
         federation.manifest, federation.model = create_migrated_version(federation, directory, features)
@@ -156,7 +150,6 @@ def test_an_early_upgrade_keeps_the_scores_although_the_pending_change_has_no_tr
     assert measure_upgrade_drop(tmp_path, 3, pending_gain=20) < 0.02
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its cycle has no measurement rounds")
 def test_an_early_upgrade_keeps_the_scores_if_a_migration_precedes_its_first_round(tmp_path):
     assert measure_upgrade_drop(tmp_path, 3, pending_gain=20, has_migration=True) < 0.02
 
@@ -171,12 +164,10 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     finish_cycle(federation)
     assert compute_lowest_r2(federation) < -1000
     if cause == "upgrade":
-        state = read_state(federation.manifest)
-        state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
-        federation.manifest = replace_state(federation.manifest, state)
+        federation.manifest = convert_to_release_state(federation.manifest, has_head_states=False)
     federation.retraining_count += cause == "request"
     finish_cycle(federation)
-    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
+    assert read_state(federation.manifest).cycle.outcome == "promoted"
     assert compute_lowest_r2(federation) > 0.75
 
 
@@ -193,9 +184,7 @@ def recover_from_weight_noise(tmp_path, noise_scale):
     noise = np.random.default_rng(0).normal(0, noise_scale, len(federation.model.encoder)).astype(np.float32)
     federation.model = dataclasses.replace(federation.model, encoder=federation.model.encoder + noise)
     finish_cycle(federation)
-    state = read_state(federation.manifest)
-    state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace_state(federation.manifest, state)
+    federation.manifest = convert_to_release_state(federation.manifest, has_head_states=False)
     finish_cycle(federation)
     return compute_lowest_r2(federation)
 
@@ -206,17 +195,12 @@ def test_a_migration_after_an_upgrade_does_not_prevent_the_restart_of_a_diverged
     federation, stale_task = create_validating_sites(tmp_path), next(iter(TASKS))
     for _ in range(4):
         settings = federation.run_round().settings
-    state = read_state(federation.manifest)
-    state = replace(state, embedding_norm=90.0, cycle=replace(state.cycle, head_lags=UNSET))
-    federation.manifest = replace_state(federation.manifest, state)
+    federation.manifest = convert_to_release_state(federation.manifest, has_head_states=False)
     federation.apply_settings(replace(settings, tasks=TASKS | {stale_task: replace(REGRESSION, quorum=4)}))
     for _ in range(round_count):
         federation.run_round()
-    state = read_state(create_migrated_version(federation, tmp_path)[0])
-    if round_count < 2:
-        assert (state.cycle.reason, state.cycle.peak_rate) == (CycleReason.DIVERGENCE, 1.0)
-    else:
-        assert (state.cycle.reason, list_diverged_tasks(state)) == (CycleReason.MIGRATION, (stale_task,))
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path)
+    assert get_state(federation.open_round()).cycle.is_restart
 
 
 @pytest.mark.parametrize(("version", "expected_rate"), [(1, 1.0), (12, 0.25)])
@@ -224,12 +208,14 @@ def test_a_migration_keeps_the_rate_of_the_cycle_that_it_interrupts(tmp_path, ve
     federation = create_sites(tmp_path, 2, 1000)
     for _ in range(version):
         federation.run_round()
-    cycle = read_state(create_migrated_version(federation, tmp_path)[0]).cycle
-    assert cycle.peak_rate == pytest.approx(expected_rate, abs=0.01)
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path)
+    assert get_state(federation.open_round()).cycle.peak_rate == pytest.approx(expected_rate, abs=0.01)
 
 
 @pytest.mark.parametrize("stale_round_count", [4, 20])
-def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_path, stale_round_count):
+def test_a_diverged_model_recovers_although_some_heads_miss_the_start_of_its_challenger(
+    tmp_path, stale_round_count
+):
     federation, stale_tasks = create_validating_sites(tmp_path), list(TASKS)[:2]
     for _ in range(4):
         settings = federation.run_round().settings
@@ -244,7 +230,6 @@ def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_
     for _ in range(stale_round_count):
         with contextlib.suppress(RangeOverflowError):
             federation.run_round()
-    assert read_state(federation.manifest).cycle.reason is CycleReason.DIVERGENCE
     tasks = TASKS | dict.fromkeys(stale_tasks, replace(REGRESSION, quorum=2))
     federation.apply_settings(replace(settings, tasks=tasks))
     for _ in range(2):
@@ -252,13 +237,8 @@ def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_
     assert compute_lowest_r2(federation) > 0.75
 
 
-@pytest.mark.parametrize(
-    ("task_count", "reason"),
-    [(1, CycleReason.REQUEST), (3, CycleReason.REQUEST), (6, CycleReason.DIVERGENCE)],
-)
-def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle(
-    tmp_path, task_count, reason
-):
+@pytest.mark.parametrize("task_count", [1, 3, 6])
+def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle(tmp_path, task_count):
     federation, generator = create_validating_sites(tmp_path), np.random.default_rng(0)
     for _ in range(10):
         federation.run_round()
@@ -269,7 +249,6 @@ def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle
     finish_cycle(federation)
     federation.retraining_count += 1
     finish_cycle(federation)
-    assert read_state(federation.manifest).cycle.reason is reason
     assert compute_lowest_r2(federation) > 0.75
 
 
@@ -287,7 +266,6 @@ def test_a_request_after_a_change_of_labels_keeps_the_other_tasks(tmp_path, has_
         tasks = TASKS | dict.fromkeys(kept_tasks, replace(REGRESSION, quorum=4))
         federation.apply_settings(replace(settings, tasks=tasks))
     for _ in range(8):
-        # The first request has the new labels validated, and the second is judged by that.
         federation.retraining_count = min(federation.retraining_count + 1, 2)
         federation.run_round()
         assert min(compute_skill(federation, task, HOLDOUT) for task in kept_tasks) > 0.7

@@ -56,28 +56,25 @@ def test_sites_report_once_on_a_model_and_a_shift_still_starts_a_cycle(federatio
         assert not any(flatten_statistics(values).any() for values in terms.values())
         assert federation.run_round(absent_sites=absent_sites).heads["common"].parent_validation == summary
 
-    labels = sites["site-0"].validation.labels["common"]
-    labels[:] = 1 - labels
+    labels = sites["site-0"].training.labels["common"]
+    labels[:50] = 1 - labels[:50]
     federation.set_dataset("site-0", sites["site-0"], Policy())
-    sent_names = set()
-    for _ in range(4):
-        values = collect_terms(federation, federation.open_round())["site-0"]
-        sent_names.update(name for name in values.dtype.names if values[name])
-        assert read_state(federation.run_round()).cycle.has_ended
-    assert sent_names == {"changed_site_count", "loss_change", "loss_change_variance"}
+    values = collect_terms(federation, federation.open_round())["site-0"]
+    sent_values = {name: values[name] for name in values.dtype.names if values[name]}
+    assert sent_values == {"revised_subject_count": federation.label_counts["site-0"]["common"]}
+    assert read_state(federation.run_round()).cycle.has_ended
     assert read_state(federation.run_round()).cycle.reason is CycleReason.SHIFT
 
 
-@pytest.mark.parametrize(("scope", "name"), [("report", "loss_sum"), ("loss_change", "loss_change")])
-def test_the_other_sites_noise_stays_in_the_difference_of_two_sums_on_one_model(federation, scope, name):
+def test_the_other_sites_noise_stays_in_the_difference_of_two_sums_on_one_model(federation):
     plan = federation.open_round()
-    cycle = get_state(plan).cycle
-    due = {"common": replace(cycle.validations["common"], check_version=1)} if scope == "loss_change" else {}
-    plan = replace_directive(plan, state=replace(get_state(plan), cycle=replace(cycle, validations=due)))
+    plan = replace_directive(plan, state=replace(get_state(plan), validations={}))
     sums = []
     for round_number in range(100, 130):
         terms = collect_terms(federation, replace(plan, round_number=round_number))
-        sums.append(sum(float(values[name]) for site_id, values in terms.items() if site_id != "site-2"))
+        sums.append(
+            sum(float(values["loss_sum"]) for site_id, values in terms.items() if site_id != "site-2")
+        )
     assert np.std(sums) > 6  # One site's constant offset is 4.
 
 
@@ -99,7 +96,7 @@ def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(
     for draw in range(200):
         terms = total.copy()
         for site in range(24):
-            add_shared_noise(terms, task, "report", key=bytes([draw, site] * 16), site_count=site_count)
+            add_shared_noise(terms, task, key=bytes([draw, site] * 16), site_count=site_count)
         scores.append(create_task_type(task).summarize_validation(terms, coverage=1).score)
     added_variance = (
         stated_error**2

@@ -36,6 +36,6 @@ def summarize_reports(task, reports):
     """Return the metrics that the coordinator computes from the sum of `reports`."""
     total = create_statistics(None)
     for report in reports:
-        add_validation_terms(terms := create_statistics(None), report, "", None)
+        add_validation_terms(terms := create_statistics(None), report)
         flatten_statistics(total)[:] += flatten_statistics(terms)
     return create_task_type(task).summarize_validation(total, coverage=1.0)

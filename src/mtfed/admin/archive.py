@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Container, Sequence
 
 from mtfed import codec
 from mtfed.codec.migration import parse_migration
+from mtfed.learning.served_metrics import find_best_versions
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
 from mtfed.protocol.base import Digest, decode
 from mtfed.protocol.cluster import BlobKey, BlobKind
@@ -62,10 +63,6 @@ class Archive(abc.ABC):
     ) -> Sequence[SiteContribution]: ...
 
     @abc.abstractmethod
-    async def find_best_versions(self) -> dict[str, BestVersion]:
-        """Return each task's best version, as `aggregation.ranking` defines it."""
-
-    @abc.abstractmethod
     async def get_tags(self) -> dict[str, int]:
         """Return the version of each tag."""
 
@@ -90,6 +87,9 @@ class Archive(abc.ABC):
             results.append(result)
             self.report_progress(description, len(results), len(items))
         return results
+
+    async def find_best_versions(self) -> dict[str, BestVersion]:
+        return find_best_versions(await self.read_manifest(await self.get_latest()))
 
     async def get_blob(self, key: BlobKey) -> bytes:
         data = await self.find_blob(key)

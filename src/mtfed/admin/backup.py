@@ -14,20 +14,17 @@ from pathlib import Path
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
 from mtfed.admin.invariants import check_round_sequence
-from mtfed.learning.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
-from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.listings import (
     SiteContribution,
     extract_contribution,
-    extract_ranking_input,
     extract_validation,
 )
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.trust import TrustRecord
-from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.protocol.validation import VersionValidation
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.checksums import read_hashed_file, write_hashed_file
@@ -84,15 +81,6 @@ class OfflineArchive(Archive):
     ) -> Sequence[SiteContribution]:
         manifests = self._iterate_manifests(first_version, version_count)
         return [item for data in manifests if (item := extract_contribution(data, site_id))]
-
-    async def find_best_versions(self) -> dict[str, BestVersion]:
-        async def read_definition(version: int) -> Definition:
-            return await self.read_definition(await self.read_manifest(self.versions[version]))
-
-        ranking = VersionRanking()
-        for data in self._iterate_manifests(1, len(self.versions)):
-            await ranking.add_stored_version(*extract_ranking_input(data), read_definition)
-        return ranking.find_best_versions()
 
     async def get_tags(self) -> dict[str, int]:
         return seed.get_tags(self.dump).versions

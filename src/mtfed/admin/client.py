@@ -48,7 +48,7 @@ from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
-from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.protocol.validation import VersionValidation
 from mtfed.runtime.concurrency import call_in_threads, map_concurrently
 from mtfed.runtime.text import has_control_character
 from mtfed.storage.files import raise_open_file_limit
@@ -141,12 +141,12 @@ class AdminClient(Archive):
         """Void the site's unused invitation. Its current key stays valid."""
         await self.execute_command(admin_api.INVITE, admin_api.InviteRequest(token_hashes={site_id: None}))
 
-    async def revoke_site(self, site_id: str) -> None:
+    async def revoke_site(self, site_id: str, *, forgets: bool = False) -> None:
         """The record precedes the command, so that a restore undoes no revocation of unknown outcome."""
-        request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
+        request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id), forgets=forgets)
         revocation = Revocation(site_id=site_id, round_number=(await self.get_status()).last_round_number)
         try:
-            restore_record = record_pending_revocation(self._directory, revocation)
+            restore_record = record_pending_revocation(self._directory, revocation, forgets=forgets)
         except StorageError as error:
             raise StorageError(
                 f"{site_id} is not revoked, because a restore needs a record of it; repeat the command "
@@ -160,7 +160,9 @@ class AdminClient(Archive):
             restore_record()
             raise
         with contextlib.suppress(StorageError):  # The pending record differs only in its round number.
-            record_revocation(self._directory, replace(revocation, round_number=round_number))
+            record_revocation(
+                self._directory, replace(revocation, round_number=round_number), forgets=forgets
+            )
 
     async def pause_training(self) -> None:
         await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
@@ -256,12 +258,6 @@ class AdminClient(Archive):
             site_id=site_id, first_version=first_version, version_count=version_count
         )
         return (await self.call_endpoint(listings.LIST_CONTRIBUTIONS, request)).contributions
-
-    async def find_best_versions(self) -> dict[str, BestVersion]:
-        response = await self.call_endpoint(
-            listings.GET_BEST_VERSIONS, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
-        )
-        return response.tasks
 
     async def get_tags(self) -> dict[str, int]:
         return (await self.call_endpoint(listings.GET_TAGS, Empty())).versions

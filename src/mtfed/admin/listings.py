@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import asdict
 
 from mtfed.admin.archive import Archive
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import T
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.listings import SiteContribution
@@ -56,6 +57,18 @@ async def list_site_contributions(archive: Archive, site_id: str) -> list[SiteCo
         raise ConfigurationError(f"site {site_id} was never invited; `mtfed status --sites` lists the IDs")
     versions = range((await archive.get_latest()).version + 1)
     return await _read_pages(archive, partial(archive.list_contributions, site_id), versions)
+
+
+async def list_influenced_tags(archive: Archive, site_id: str) -> dict[str, int]:
+    """Return the tags whose model or training state descends from an update of `site_id`."""
+    tags = await archive.get_tags()
+    versions = [item.version for item in await list_site_contributions(archive, site_id)] if tags else []
+    influenced_tags = {}
+    for tag, version in tags.items():
+        state = read_state(await archive.get_manifest(version))
+        if any(state.first_influence_version <= contribution <= version for contribution in versions):
+            influenced_tags[tag] = version
+    return influenced_tags
 
 
 async def _read_pages(

@@ -11,6 +11,7 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.backup import copy_blobs
 from mtfed.aggregation.aggregate import aggregate_round
 from mtfed.aggregation.answers import get_held_terms, validate_answer
+from mtfed.learning.challenger import needs_initial_encoder
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
@@ -46,6 +47,9 @@ async def recompute_version(archive: Archive, result: RoundResult, parent: Versi
         def read_payload(receipt: Receipt) -> bytes:
             return inputs.get_path(get_update_key(receipt)).read_bytes()
 
+        initial_encoder = None
+        if needs_initial_encoder(definition, plan):
+            initial_encoder = await (await archive.create_rebuilder()).rebuild_initial_encoder(parent.version)
         try:
             await asyncio.to_thread(_check_summaries, definition, plan, manifest, read_payload)
             aggregate = await asyncio.to_thread(
@@ -59,6 +63,7 @@ async def recompute_version(archive: Archive, result: RoundResult, parent: Versi
                 receipts=manifest.receipts,
                 answers=manifest.answers or (),
                 read_payload=read_payload,
+                initial_encoder=initial_encoder,
             )
         except (RequestError, RoundRefusedError, ValueError) as error:
             raise VerificationError(f"its listed updates cannot be aggregated: {error}") from error

@@ -39,6 +39,8 @@ class Revocation(Struct, frozen=True, kw_only=True):
     """From version 2: that of the site's newest invitation, which may have the same `round_number`."""
     revocation_id: str | None = None
     """From version 3: set if that invitation was unreadable. Only an invitation with this ID is later."""
+    forgetting_round_number: Count | None = None
+    """The `round_number` of the site's last revocation with `--forget`."""
 
     def follows_invitation(self, invitation: "IssuedInvitation") -> bool:
         if self.revocation_id not in (None, invitation.preceding_revocation_id):
@@ -113,7 +115,7 @@ def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> No
     write_atomically(path, _format_record(invitation))
 
 
-def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
+def record_revocation(admin: AdminDirectory, revocation: Revocation, *, forgets: bool = False) -> None:
     """The record alone voids the invitation, because a copy of the directory may keep a deleted file."""
     path = _get_record_path(admin.invitation_directory, revocation.site_id)
     if path.exists():
@@ -121,17 +123,22 @@ def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
             revocation = replace(revocation, token_hash=_read_record(path, IssuedInvitation).token_hash)
         except ConfigurationError:
             revocation = replace(revocation, revocation_id=secrets.token_hex(16))
-    write_atomically(
-        _get_record_path(admin.revocation_directory, revocation.site_id), _format_record(revocation)
-    )
+    path = _get_record_path(admin.revocation_directory, revocation.site_id)
+    round_number = revocation.round_number if forgets else None
+    if not forgets and path.exists():
+        with contextlib.suppress(ConfigurationError):  # A repeated revocation repairs a corrupt record.
+            round_number = _read_record(path, Revocation).forgetting_round_number
+    write_atomically(path, _format_record(replace(revocation, forgetting_round_number=round_number)))
 
 
-def record_pending_revocation(admin: AdminDirectory, revocation: Revocation) -> Callable[[], None]:
+def record_pending_revocation(
+    admin: AdminDirectory, revocation: Revocation, *, forgets: bool = False
+) -> Callable[[], None]:
     """Record a revocation that is about to be sent. Return a function that restores the earlier record."""
     path = _get_record_path(admin.revocation_directory, revocation.site_id)
     with translate_write_errors(path):
         earlier_record = path.read_bytes() if path.exists() else None
-    record_revocation(admin, revocation)
+    record_revocation(admin, revocation, forgets=forgets)
     pending_status = path.stat()
 
     def restore_record() -> None:
@@ -185,6 +192,11 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
     invitations = {item.site_id: item for item in list_valid_invitations(admin)}
     for revocation in _read_records(admin.revocation_directory, Revocation):
         site_id = revocation.site_id
+        if (
+            revocation.forgetting_round_number is not None
+            and revocation.forgetting_round_number >= round_number
+        ):
+            settings = replace(settings, forgetting_count=settings.forgetting_count + 1)
         is_in_force = site_id in known_sites and site_id not in invitations
         # A site that `dump` lacks gets a record too, because the number of records decides the masking.
         if revocation.round_number >= round_number or is_in_force or site_id not in sites:
@@ -197,7 +209,7 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         SITE_PREFIX + site_id: encode(replace(site, has_registered=True, is_spending_outdated=True))
         for site_id, site in sites.items()
     }
-    return MetadataDump(entries=dump.entries | entries)
+    return MetadataDump(entries=dump.entries | entries | {SETTINGS_KEY: encode(settings)})
 
 
 def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
 from mtfed.aggregation.label_votes import count_label_votes
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.codec import Model, apply_step, hash_model
+from mtfed.codec import Model, Vector, apply_step, hash_model
 from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.learner import Learner, SealedRound, Step
@@ -75,13 +75,14 @@ def aggregate_round(
     answers: Sequence[Receipt] = (),
     read_payload: ReadPayload,
     early_sum: UpdateSum | None = None,
+    initial_encoder: Vector | None = None,
     learner: Learner = DEFAULT_LEARNER,
     thread_count: int = 1,
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
 
     A masked round needs two `answers`. An `optimizer_state` of None resets the momentum.
-    `early_sum` saves time and does not change the result.
+    `early_sum` saves time and does not change the result. See `needs_initial_encoder` for `initial_encoder`.
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
@@ -98,7 +99,9 @@ def aggregate_round(
         definition=definition,
         plan=plan,
         base=parent_manifest,
-        parent=parent,
+        parent=parent.trained,
+        incumbent=parent if parent.challenger else None,
+        initial_encoder=initial_encoder,
         optimizer_state=optimizer_state,
         sums=sums,
         task_sites=task_sites,
@@ -122,8 +125,9 @@ def aggregate_round(
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
         answers=tuple(answers) or UNSET,
-        heads={task: _create_head_record(sealed, release, step, task) for task in task_sites},
-        learning_state=_complete_state(sealed, release, state),
+        is_forgetting=step.is_forgetting or UNSET,
+        heads={task: _create_head_record(sealed, release, step, model, task) for task in task_sites},
+        learning_state=_complete_state(sealed, release, model, state),
     )
     return Aggregate(manifest=manifest, step=step.data, model=model, optimizer_state=step.optimizer_state)
 
@@ -156,17 +160,21 @@ def _check_stale_tasks(sealed: SealedRound, step: Step, state: LearnerState) -> 
     """P4: whatever the learner, a task without a sum keeps its head and its state."""
     planned = get_state(sealed.plan)
     for task in {*planned.tasks, *state.tasks, *step.changed_heads}.difference(sealed.sums.tasks):
-        is_kept = task not in step.changed_heads and state.get_record(task) == planned.get_record(task)
+        records = (planned.get_record(task), planned.get_served_record(task))  # A discard keeps the second.
+        is_removed = step.is_forgetting and task not in state.tasks
+        is_kept = task not in step.changed_heads and (is_removed or state.get_record(task) in records)
         assert is_kept, f"round {sealed.plan.round_number} has changed task {task} below its quorum"
 
 
-def _create_head_record(sealed: SealedRound, release: Release, step: Step, task: str) -> HeadRecord:
+def _create_head_record(
+    sealed: SealedRound, release: Release, step: Step, model: Model, task: str
+) -> HeadRecord:
     plan, site_ids, has_sum = sealed.plan, sealed.task_sites[task], task in sealed.sums.tasks
     record = HeadRecord(
         quorum=plan.quorums.heads[task],
         is_stale=not has_sum or task in step.outdated_tasks,
         is_outdated=task in step.outdated_tasks or UNSET,
-        changed_version=_get_changed_version(sealed, task),
+        changed_version=_get_changed_version(sealed, model, task),
     )
     if record.is_stale:
         was_below_minimum = task in sealed.base.heads and sealed.base.heads[task].is_below_minimum
@@ -183,11 +191,14 @@ def _create_head_record(sealed: SealedRound, release: Release, step: Step, task:
         parent_validation=step.validations.get(task),
     )
     if task in step.changed_heads:
-        return replace(record, changed_version=plan.base_version + 1, lending_tasks=step.changed_heads[task])
+        changed_version = record.changed_version if model.challenger else plan.base_version + 1
+        return replace(record, changed_version=changed_version, lending_tasks=step.changed_heads[task])
     return replace(record, is_converged=get_directive(plan).cycle.has_ended or UNSET)
 
 
-def _complete_state(sealed: SealedRound, release: Release, state: LearnerState) -> dict[str, Any]:
+def _complete_state(
+    sealed: SealedRound, release: Release, model: Model, state: LearnerState
+) -> dict[str, Any]:
     """Return the `Manifest.learning_state`, with the fields for the next plan's masks and ranges."""
     plan, robust_tasks = sealed.plan, release.robust_tasks
     state = replace(
@@ -198,8 +209,8 @@ def _complete_state(sealed: SealedRound, release: Release, state: LearnerState) 
         if robust_tasks is UNSET
         else {task: task in robust_tasks for task, sites in sealed.task_sites.items() if sites},
         removed_heads={
-            task: _get_changed_version(sealed, task)
-            for task in sealed.parent.heads
+            task: _get_changed_version(sealed, model, task)
+            for task in model.heads
             if task not in plan.settings.tasks
         },
     )
@@ -223,12 +234,12 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
     )
 
 
-def _get_changed_version(sealed: SealedRound, task: str) -> int:
-    """Return the version at which the parent's head last changed, also if its task was removed, or 0.
+def _get_changed_version(sealed: SealedRound, model: Model, task: str) -> int:
+    """Return the version at which a head that `model` keeps last changed, also of a removed task, or 0.
 
     Release 0.1.0 did not record that for a removed task. Such a head gets version 1, a lower bound.
     """
-    if task not in sealed.parent.heads:
+    if task not in model.heads:
         return 0
     head = sealed.base.heads.get(task)
     return (head.changed_version if head else get_state(sealed.plan).removed_heads.get(task)) or 1

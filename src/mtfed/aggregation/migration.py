@@ -5,13 +5,11 @@ from msgspec.structs import replace
 
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
-from mtfed.learning.divergence import is_restart_pending
-from mtfed.learning.schedule import compute_migration_rate
-from mtfed.learning.state import Cycle, format_state, read_state
+from mtfed.learning.challenger import restore_incumbent
+from mtfed.learning.state import LearnerState, format_state, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
-from mtfed.protocol.definition import Definition, ModelSpecification
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
 from mtfed.protocol.validation import ValidationSummary
 
@@ -28,7 +26,7 @@ def migrate_version(
 ) -> tuple[Manifest, Model]:
     """Return the version that `step` makes of `parent`, or raise `FormatError` if it does not apply.
 
-    The version has no updates, so each head that it keeps is stale. The optimizer state starts from zeros.
+    The version has no updates, so each head that it keeps is stale. Any challenger is discarded.
     """
     migration, _ = parse_migration(step)
     if migration.base_specification_version != parent_manifest.specification_version:
@@ -37,19 +35,7 @@ def migrate_version(
             f"but that of version {parent_manifest.specification_version} is in force"
         )
     model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
-    cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
-    # A kept head has the same outputs, so its state stays valid. Without cross-validation, only a fresh
-    # start finds the signal of new features.
-    state = read_state(parent_manifest)
-    tasks = {
-        task: (record.head if record.head.cross_validation else replace(record.head, signal=UNSET))
-        if task in model.heads
-        else TaskState()
-        for task, record in state.tasks.items()
-    }
-    state = replace(state.replace_task_fields("head", tasks), cycle=cycle, expected_rms=UNSET)
-    if not migration.head_runs:
-        state = replace(state, tasks={}, removed_heads={}, embedding_norm=UNSET)
+    state = _migrate_state(read_state(parent_manifest), model)
     manifest = replace(
         parent_manifest,
         epoch=epoch,
@@ -78,27 +64,19 @@ def migrate_version(
     return manifest, model
 
 
-def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_heads: bool) -> Cycle | None:
-    """Return a restart of the learning rate or, for a model without heads, a first cycle."""
-    if specification.is_pretrained and not has_heads:
-        return None  # The next plan starts a fine-tuning cycle.
-    previous = read_state(parent).cycle
-    is_diverged = has_heads and is_restart_pending(specification, parent)
-    return Cycle(
-        base_version=parent.version + 1,
-        peak_rate=compute_migration_rate(parent) if has_heads and not is_diverged else 1.0,
-        label_counts=previous.label_counts if previous else {},
-        reason=CycleReason.DIVERGENCE if is_diverged else CycleReason.MIGRATION,
-        retraining_count=previous.retraining_count if previous else UNSET,
-        head_lags={},
-    )
+def _migrate_state(state: LearnerState, model: Model) -> LearnerState:
+    """A kept head has the same outputs, so its state stays valid. The next round starts a cycle."""
+    if state.incumbent and state.cycle:
+        state = restore_incumbent(replace(state, cycle=replace(state.cycle, outcome="discarded")))
+    if not model.heads:
+        state = replace(state, tasks={}, validations={}, removed_heads={}, embedding_norm=UNSET)
+    return replace(state, expected_rms=UNSET)
 
 
 def _find_final_summary(manifest: Manifest, task: str) -> ValidationSummary | None:
-    """Return the metrics of the version's own model, which exist only after the end of its cycle."""
-    cycle = read_state(manifest).cycle
-    state = ((cycle and cycle.validations) or {}).get(task)
-    return state.summary if state else None
+    """Return the metrics of the version's own model, which exist only once that has completed a cycle."""
+    validation = read_state(manifest).validations.get(task)
+    return validation.summary if validation and validation.is_current else None
 
 
 def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:

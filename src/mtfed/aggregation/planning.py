@@ -134,6 +134,7 @@ def plan_round(
     retry_rms: Sequence[float] = (),
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
+    forgetting_count: int = 0,
     key_holders: KeyHolders | None = None,
     site_policies: Mapping[str, SitePolicy] = {},
     offline_sites: Collection[str] = (),
@@ -161,6 +162,7 @@ def plan_round(
         label_counts=label_counts,
         capped_counts=capped_counts,
         retraining_count=retraining_count,
+        forgetting_count=forgetting_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
     )
     directive, code = voting.add_checks(learner.plan_training(base_state, context), base), None

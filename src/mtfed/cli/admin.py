@@ -149,12 +149,26 @@ def prepare_dashboard_access(admin_directory: AdminDirectoryOption = DEFAULT_ADM
 
 @app.command("revoke")
 def revoke_site(
-    site_id: SiteArgument, admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+    site_id: SiteArgument,
+    forgets: Annotated[
+        bool, typer.Option("--forget", help="Also replace the model by one that is trained without the site.")
+    ] = False,
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Make every replica refuse a site's key and invitation. Quorums stay as they are."""
-    run_with_client(admin_directory, lambda client: client.revoke_site(site_id))
+    from mtfed.admin.listings import list_influenced_tags
+
+    run_with_client(admin_directory, lambda client: client.revoke_site(site_id, forgets=forgets))
     print_line(f"Revoked {site_id}. Quorums stay as they are until `mtfed admin apply`.")
     print_line(f"The versions that contain its updates: mtfed versions --site {shlex.quote(site_id)}")
+    if forgets:
+        print_line(
+            "The next round starts a cycle from the initial weights, whose model replaces the current one. "
+            "Until then, `mtfed status` says that the latest version has the site's influence."
+        )
+        tags = run_with_client(admin_directory, lambda client: list_influenced_tags(client, site_id))
+        names = ", ".join(f"{tag} (version {version})" for tag, version in tags.items())
+        print_line(f"Tags that keep its influence until you move them: {names or 'none'}.")
 
 
 @app.command("export-manifests")
@@ -193,7 +207,7 @@ def resume_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTOR
 
 @app.command("retrain")
 def request_retraining(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
-    """Start a training cycle from the latest version, with the next round."""
+    """Start a training cycle with the next round. Its model is served if a comparison prefers it."""
     run_with_client(admin_directory, lambda client: client.request_retraining())
     print_line("The next round starts a training cycle.")
 

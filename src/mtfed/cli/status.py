@@ -21,11 +21,17 @@ _CYCLE_REASONS = {
     CycleReason.START: "the federation is new or was upgraded",
     CycleReason.REQUEST: "`mtfed admin retrain` asked for it",
     CycleReason.MIGRATION: "the model was changed",
-    CycleReason.DIVERGENCE: "the model had diverged",
+    CycleReason.FORGET: "a site was revoked with --forget",
     CycleReason.NEW_TASK: "a task began to train",
     CycleReason.GROWTH: "a task's labels grew",
     CycleReason.RETURN: "a task's sites returned",
-    CycleReason.SHIFT: "a task's validation loss changed",
+    CycleReason.SHIFT: "sites revised their labels or features",
+}
+_CHALLENGER_STATES = {
+    "training": "It trains a challenger. Until that is promoted, every version predicts as before.",
+    "promoted": "Its challenger was promoted.",
+    "discarded": "Its challenger was discarded, so the model is that of an earlier cycle.",
+    "incomplete": "Its challenger was discarded, because a head lacked its quorum.",
 }
 
 
@@ -45,6 +51,7 @@ def show_status(
     print_line(_describe_activity(status))
     if status.cycle is not None:
         print_line(_describe_cycle(status.cycle, status.latest.stale_tasks, len(status.tasks)))
+        _print_challenger(status.cycle)
     if status.has_pending_migration:
         print_line("A change of the model is pending. It is committed before the next round.")
     _print_tasks(status)
@@ -106,6 +113,18 @@ def _describe_cycle(cycle: CycleStatus, stale_tasks: Sequence[str], task_count: 
     else:
         description = f"Converged: rounds only validate. The last cycle {origin}"
     return description + " The next round starts a new cycle, as requested." * cycle.has_pending_request
+
+
+def _print_challenger(cycle: CycleStatus) -> None:
+    if cycle.challenger:
+        print_line(_CHALLENGER_STATES[cycle.challenger])
+    if cycle.gains:
+        gains = (
+            f"{task} {gain.value:+.1%} ± {gain.standard_error:.1%}" for task, gain in cycle.gains.items()
+        )
+        print_line(f"The squared error that it removed on the validation subjects: {', '.join(gains)}")
+    if cycle.is_forgetting:
+        print_line("The latest version still has the influence of a site that was revoked with --forget.")
 
 
 def _describe_awaited_sites(status: ClusterStatus, site_ids: Sequence[str]) -> str:

@@ -196,7 +196,9 @@ def _print_best_versions(best_versions: Mapping[str, BestVersion]) -> None:
     ]
     if rows:
         print_table(["Task", "Best version", *_METRIC_COLUMNS], rows)
-        print_line("The best is the latest scored version, unless another is better beyond sampling error.")
+        print_line(
+            "The best is the last scored version: a challenger replaces the model only by a comparison."
+        )
 
 
 async def _print_version(archive: "Archive", version: int) -> None:

@@ -9,7 +9,6 @@ from typing import NoReturn
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
-from mtfed.coordinator.blobs.listings import Listings
 from mtfed.coordinator.blobs.repair import BlobRepair
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.retention import BlobRetention
@@ -20,6 +19,7 @@ from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import Ingest
+from mtfed.learning.served_metrics import list_task_alerts
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
@@ -43,7 +43,6 @@ class Maintenance:
     _election: Election
     _replicator: Replicator
     _history: History
-    _listings: Listings
     _repair: BlobRepair
     _retention: BlobRetention
     _ingests: Sequence[Ingest]
@@ -97,8 +96,8 @@ class Maintenance:
                 self._next_repaired_round = result.round_number + 1
 
     async def _update_task_alerts(self) -> None:
-        ranking = await self._listings.update_ranking(self._view.round.latest.version)
-        self._alerts.set_task_alerts(ranking.list_alerts(self._view.settings.settings.tasks))
+        latest = await self._history.get_manifest(self._view.round.latest)
+        self._alerts.set_task_alerts(list_task_alerts(latest))
 
     async def _monitor_files(self) -> NoReturn:
         while True:

@@ -220,7 +220,6 @@ class _Replica:
             election,
             replicator,
             history,
-            listings,
             repair,
             retention,
             (ingest, answer_ingest),
@@ -265,7 +264,7 @@ class _Replica:
                 ),
             ),
             *create_dashboard_routes(
-                ReplicaSource(health, view, history, replicator, listings, status),
+                ReplicaSource(health, view, history, replicator, status),
                 fetch_token_hash=fetch_token_hash,
             ),
         ]

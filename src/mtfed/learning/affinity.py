@@ -9,7 +9,6 @@ import numpy as np
 from mtfed.codec import Vector
 from mtfed.learning.directive import get_state
 from mtfed.learning.linear_algebra import compute_dot, normalize_vector
-from mtfed.learning.state import read_state
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
@@ -26,11 +25,13 @@ UNDECLARED_LABEL_COUNT = 200
 Affinity = Mapping[str, Mapping[str, float]]
 
 
-def plan_affinity(base: Manifest, tasks: Mapping[str, TaskSettings]) -> dict[str, dict[str, float]]:
-    """Return the symmetric matrix of `base` for `tasks`. A new or newly declared pair takes its prior."""
+def plan_affinity(
+    previous: Affinity, base: Manifest, tasks: Mapping[str, TaskSettings]
+) -> dict[str, dict[str, float]]:
+    """Return the symmetric matrix `previous` for `tasks`. A new or newly declared pair takes its prior."""
     affinity = {task: {task: 1.0} for task in tasks}
     for first, second in itertools.combinations(tasks, 2):
-        value = read_state(base).affinity.get(first, {}).get(second)
+        value = previous.get(first, {}).get(second)
         declared = get_declared_affinity(tasks, first, second)
         if value is None or declared != get_declared_affinity(base.settings.tasks, first, second):
             value = declared or 0.0

@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.learning.directive import get_directive, get_state
-from mtfed.learning.divergence import is_reset_round
 from mtfed.learning.lending import Prior, create_prior
 from mtfed.learning.linear_algebra import (
     clip_eigenvalues,
@@ -121,8 +120,6 @@ def update_heads(
     delivered: Mapping[str, float],
 ) -> dict[str, FreshHead]:
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
-    if is_reset_round(plan):
-        return dict.fromkeys(sums, _create_cleared_head(layout))
     sums = {task: add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
@@ -147,11 +144,6 @@ def add_surplus_noise(
     terms = terms.copy()
     terms["excess_noise_variance"] += max(variance / _ORDINARY_NOISE_VARIANCE - 1, 0)
     return terms
-
-
-def _create_cleared_head(layout: Layout) -> FreshHead:
-    zeros, state = np.zeros(layout.head_size, np.float32), TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
-    return FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
 
 
 def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, TaskStatistics]) -> float | None:
@@ -201,8 +193,6 @@ def _update_head(
     *,
     has_norm: bool,
 ) -> FreshHead:
-    if get_state(plan).get_task(task).is_diverged:
-        return _create_cleared_head(layout)
     settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
     training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.

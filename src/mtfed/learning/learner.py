@@ -8,10 +8,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Protocol
 
-from mtfed.codec import UNCHANGED_STEP, Model
+from mtfed.codec import UNCHANGED_STEP, Model, Vector
 from mtfed.learning.counts import compute_count_limits, limit_counts, list_subject_counts
 from mtfed.learning.directive import Directive
-from mtfed.learning.divergence import list_diverged_tasks
 from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
@@ -37,6 +36,7 @@ class PlanningContext:
     capped_counts: LabelCounts
     """The members' counts under the cap."""
     retraining_count: int
+    forgetting_count: int
     can_train_encoder: bool
     """Whether the key holders would release the encoder's sum of the sites of `base`."""
 
@@ -63,6 +63,11 @@ class SealedRound:
     plan: RoundPlan
     base: Manifest
     parent: Model
+    """The model that the cycle trains: the base version's challenger, or else its own."""
+    incumbent: Model | None
+    """The base version's model, if it has a challenger."""
+    initial_encoder: Vector | None
+    """See `needs_initial_encoder`."""
     optimizer_state: Buffer | None
     sums: RoundSums
     task_sites: Mapping[str, Sequence[str]]
@@ -97,6 +102,8 @@ class Step:
     """See `HeadRecord.is_outdated`."""
     validations: Mapping[str, ValidationSummary] = field(default_factory=dict)
     """The metrics of the parent version."""
+    is_forgetting: bool = False
+    """See `Manifest.is_forgetting`."""
 
 
 class Learner(Protocol):
@@ -125,5 +132,16 @@ class Phase(Protocol):
 
 def list_idle_tasks(base: Manifest, state: LearnerState) -> tuple[str, ...]:
     """Return `RoundPlan.untrained_tasks` for a round on `base` that starts on `state`."""
-    tasks = [task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum]
-    return tuple(dict.fromkeys([*tasks, *list_diverged_tasks(state)]))
+    return tuple(
+        task
+        for task, head in base.heads.items()
+        if head.is_below_minimum or (head.is_stale and not has_trained_head(base, state, task))
+    )
+
+
+def has_trained_head(base: Manifest, state: LearnerState, task: str) -> bool:
+    """Return whether the model that the round on `base` trains has a head for `task`."""
+    changed_version = base.heads[task].changed_version
+    if state.incumbent is None or state.cycle is None:
+        return bool(changed_version)
+    return state.has_head(task) or bool(changed_version and not state.cycle.is_restart)

@@ -8,19 +8,30 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from mtfed.learning.affinity import plan_affinity
-from mtfed.learning.directive import Directive, get_directive
-from mtfed.learning.divergence import select_learning_state
-from mtfed.learning.heads import WARMUP_ROUND_COUNT
+from mtfed.learning.challenger import (
+    QUORUM_TIMEOUT_ROUND_COUNT,
+    ComparisonPhase,
+    StartPhase,
+    start_challenger,
+)
+from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.optimizer import create_optimizer
-from mtfed.learning.schedule import RESTART_PEAK_RATE, advance_cycle, plan_cycle
-from mtfed.learning.shift import advance_validations, select_validation_scope
-from mtfed.learning.state import LearnerState
+from mtfed.learning.schedule import FINE_TUNING_PEAK_RATE, RESTART_PEAK_RATE, compute_annealed_peak
+from mtfed.learning.served_metrics import collect_validations, expire_validations, select_validation_scope
+from mtfed.learning.state import Cycle, LearnerState
 from mtfed.learning.training_phase import OptimizerFactory, TrainingPhase
+from mtfed.learning.triggers import count_trainable_labels, create_cycle, find_reason
 from mtfed.learning.validation_phase import ValidationPhase
 from mtfed.learning.weights import estimate_event_counts
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import CycleReason, TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
+
+_RESTART_RETRY_COUNT = 1
+"""A site can validate and yet be too slow to train, so that no restart gives its task a head."""
+_REVISED_SITE_FRACTION = 0.05
+"""A cycle starts when the sites that have revised a task's data hold this fraction of its labels."""
 
 
 @dataclass(frozen=True)
@@ -39,34 +50,35 @@ class CycleLearner:
         raise AssertionError(f"the last phase, {cycle.phase}, has planned no round")
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
-        planned = get_directive(plan)
+        state, cycle = get_state(plan), get_directive(plan).cycle
         directive = replace(
             directive,
-            squared_errors=planned.state.squared_errors,
-            embedding_norm=planned.state.embedding_norm or 1.0,
-            validation_scopes={task: select_validation_scope(plan, task) for task in directive.loss_weights},
+            squared_errors=state.squared_errors,
+            embedding_norm=state.embedding_norm or 1.0,
+            validation_scopes={task: select_validation_scope(state, task) for task in directive.loss_weights},
+            cycle_version=cycle.base_version,
+            checks_revisions=cycle.has_ended,
         )
-        return self._get_phase(planned.cycle.phase).direct_site(plan, directive)
+        return self._get_phase(cycle.phase).direct_site(plan, directive)
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         assert state.cycle is not None
+        validations = collect_validations(state, sealed)
         step, state = self._get_phase(state.cycle.phase).apply_sums(state, sealed)
-        validations = advance_validations(
-            sealed.plan, sealed.sums.tasks, sealed.task_sites, sealed.member_counts
-        )
-        assert state.cycle is not None
-        cycle = advance_cycle(state.cycle, sealed.plan, validations, sealed.task_sites, sealed.sums.tasks)
-        return (
-            dataclasses.replace(step, validations={task: item.summary for task, item in validations.items()}),
-            replace(state, cycle=cycle, count_limits=sealed.count_limits),
-        )
+        state = replace(_record_round(state, sealed), validations=state.validations | validations)
+        if sealed.incumbent and not state.incumbent:
+            state = expire_validations(state)
+        summaries = {task: item.summary for task, item in validations.items()}
+        return dataclasses.replace(step, validations=summaries), state
 
     def _get_phase(self, name: str) -> Phase:
         return next(phase for phase in self.phases if phase.name == name)
 
 
 def create_learner(optimizer_factory: OptimizerFactory = create_optimizer) -> CycleLearner:
-    return CycleLearner((TrainingPhase(optimizer_factory), ValidationPhase()))
+    return CycleLearner(
+        (StartPhase(), TrainingPhase(optimizer_factory), ComparisonPhase(), ValidationPhase())
+    )
 
 
 DEFAULT_LEARNER = create_learner()
@@ -74,23 +86,70 @@ DEFAULT_LEARNER = create_learner()
 
 def _select_cycle(state: LearnerState, context: PlanningContext) -> LearnerState:
     """Return `state` with the cycle of the next round, which may be a new one."""
-    base, tasks = context.base, context.settings.tasks
-    untrained_tasks = {task for task, head in base.heads.items() if head.is_untrained}
-    event_counts = estimate_event_counts(tasks, context.capped_totals, state.squared_errors)
-    cycle = plan_cycle(
-        context.definition,
-        base,
-        {task: total for task, total in context.uncapped_totals.items() if task not in untrained_tasks},
-        event_count=math.fsum(event_counts.values()),
-        retraining_count=context.retraining_count,
-        can_train_encoder=context.can_train_encoder,
-        site_counts=context.label_counts,
-        capped_site_counts=context.capped_counts,
+    if reason := find_reason(state, context):
+        accepts_fall = reason is CycleReason.REQUEST and state.incumbent is None
+        state = _start_cycle(state, context, create_cycle(state, context, reason))
+        state = expire_validations(state, keeps_references=not accepts_fall)
+    else:
+        # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
+        assert state.cycle is not None
+        tasks = count_trainable_labels(state, context)
+        label_counts = {task: count for task, count in state.cycle.label_counts.items() if task in tasks}
+        state = replace(state, cycle=replace(state.cycle, label_counts=label_counts))
+    return replace(state, affinity=plan_affinity(state.affinity, context.base, context.settings.tasks))
+
+
+def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) -> LearnerState:
+    """Train the served model itself until it has completed a cycle, and a challenger from then on."""
+    previous, base = state.cycle, context.base
+    full_rate = FINE_TUNING_PEAK_RATE if context.definition.is_pretrained else 1.0
+    tasks = [
+        task for task, head in base.heads.items() if head.changed_version and task in context.settings.tasks
+    ]
+    if cycle.forgetting_count != state.forgotten_count:
+        return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
+    if not tasks and state.incumbent is None:
+        return replace(state, cycle=replace(cycle, peak_rate=full_rate))
+    if previous and not (previous.has_ended or previous.outcome or state.incumbent):
+        event_counts = estimate_event_counts(
+            context.settings.tasks, context.capped_totals, state.squared_errors
+        )
+        rate = compute_annealed_peak(
+            previous, base.version - base.is_migration, math.fsum(event_counts.values())
+        )
+        peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
+        return replace(state, cycle=replace(cycle, peak_rate=peak_rate, is_provisional=rate < full_rate / 2))
+    # A head without its quorum stays useful only under the encoder that it was trained with, or near that.
+    if state.incomplete_count > _RESTART_RETRY_COUNT or any(
+        state.missed_round_counts.get(task, 0) >= QUORUM_TIMEOUT_ROUND_COUNT for task in tasks
+    ):
+        return start_challenger(state, replace(cycle, peak_rate=RESTART_PEAK_RATE))
+    return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
+
+
+def _record_round(state: LearnerState, sealed: SealedRound) -> LearnerState:
+    """Record what the sites of a round of any phase have delivered."""
+    assert state.cycle is not None
+    plan, sums, task_sites = sealed.plan, sealed.sums.tasks, sealed.task_sites
+    delivered_counts = {
+        task: sum(sealed.member_counts[task][site_id] for site_id in task_sites[task]) for task in sums
+    }
+    cycle = replace(
+        state.cycle,
+        registered_counts={
+            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in sums
+        },
+        delivered_counts=delivered_counts,
+        revised_tasks=tuple(
+            task
+            for task, count in delivered_counts.items()
+            if state.cycle.has_ended
+            and sums[task]["validation"]["revised_subject_count"] > _REVISED_SITE_FRACTION * count
+        ),
     )
-    state = select_learning_state(
-        base,
-        cycle,
-        warmup_round_count=WARMUP_ROUND_COUNT,
-        has_rate_warmup=cycle.peak_rate <= RESTART_PEAK_RATE,
+    missed_round_counts = {
+        task: state.missed_round_counts.get(task, 0) + 1 for task in task_sites if task not in sums
+    }
+    return replace(
+        state, cycle=cycle, count_limits=sealed.count_limits, missed_round_counts=missed_round_counts
     )
-    return replace(state, cycle=cycle, affinity=plan_affinity(base, tasks))

@@ -16,7 +16,6 @@ from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive, get_state
-from mtfed.learning.divergence import is_reset_round
 from mtfed.learning.optimizer_state import parse_state, serialize_state
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.whitening import whiten_step
@@ -65,8 +64,6 @@ class Transform(Protocol):
 
 
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
-    if is_reset_round(plan):
-        return [Reset()]
     settings, rate = plan.settings.aggregation, get_directive(plan).rate * get_directive(plan).step_factor
     return [
         TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(get_state(plan).squared_errors)),
@@ -133,21 +130,6 @@ def _clear_untrained_rows(step: EncoderStep, rounding_errors: Sequence[float]) -
             for index in np.flatnonzero(~step.parents[tensor.name].reshape(rows.shape).any(axis=1)):
                 if math.sqrt(sum_squares(rows[index]) / rows.shape[1]) < 2 * error:
                     rows[index] = 0
-
-
-class Reset(Transform):
-    """Drops the delta, and scales each tensor down to about its initial RMS."""
-
-    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
-        step.delta[:] = 0
-        tensors, parents = step.layout.tensors, {**step.parents, **step.hashed_parents}
-        # A custom encoder's layout has no initial bounds, and its step scales are divided by this root.
-        root = math.sqrt(max(sum(tensor.is_quantized for tensor in tensors), 1))
-        for index, (tensor, scale) in enumerate(zip(tensors, step.step_scales, strict=True)):
-            parent, initial_rms = parents[tensor.name], tensor.initial_bound / math.sqrt(3) or root * scale
-            step.parent_factors[index] = initial_rms / max(
-                math.sqrt(sum_squares(parent) / parent.size), initial_rms
-            )
 
 
 @dataclass(frozen=True)

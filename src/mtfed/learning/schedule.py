@@ -1,4 +1,4 @@
-"""When a federation trains, and at which rate. See journal/training-cycles.md.
+"""The rate of a cycle's training rounds. See journal/training-cycles.md.
 
 Training comes in cycles. A cycle holds its peak rate for some rounds, decays, and ends. The rounds after it
 only validate, until the data gives a reason for another cycle.
@@ -7,21 +7,12 @@ only validate, until the data gives a reason for another cycle.
 import math
 from collections.abc import Collection, Mapping
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.codec import UNCHANGED_STEP_HASH
-from mtfed.learning.counts import list_subject_counts
-from mtfed.learning.directive import get_directive, get_state
-from mtfed.learning.divergence import has_diverged, has_upgrade_found_divergence, is_restart_pending
-from mtfed.learning.returns import TaskReturn, advance_attempts
-from mtfed.learning.state import CappedCount, Cycle, read_state
-from mtfed.learning.weights import estimate_event_counts
-from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettings
-from mtfed.protocol.manifest import Manifest
+from mtfed.learning.directive import get_directive
+from mtfed.learning.state import Cycle
+from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.validation import TaskValidation
 from mtfed.tasks import create_task_type
 
 REFERENCE_EVENT_COUNT = 15_000
@@ -31,13 +22,11 @@ HALF_RATE_AGE = 10
 FINAL_ANNEALING = 0.03
 """A cycle ends when its rate falls below this fraction of the peak."""
 RESTART_PEAK_RATE = 0.25
-"""The peak of a cycle that starts because the data or the model has changed."""
+"""The peak of a cycle that continues from a trained model."""
 FINE_TUNING_PEAK_RATE = 0.1
-"""The peak of a first cycle whose encoder is already trained."""
+"""The peak of a cycle that starts from pretrained weights."""
 MINIMUM_HEAD_RATE = 0.05
 
-_UNMEASURED_PEAK_RATE = 0.5
-"""The highest peak after an upgrade from release 0.2.0 or earlier. At the full rate, its scores oscillate."""
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _HALF_RATE_AGE_RANGE = (6, 12.5)
 """A cycle lasts 14 to 29 rounds. The heads need the former to converge and to average their noise."""
@@ -62,194 +51,8 @@ _MAXIMUM_NOISE_FACTOR = 10
 _HASHED_GAIN_EVENT_COUNT = 28_000
 _HASHED_GAIN_RANGE = (0.6, 1.8)
 """See journal/additive-code.md."""
-_GROWTH_FACTOR = 1.2
-"""A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _MAXIMUM_HEAD_LAG = 0.1
 """A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
-_SHIFT_ROUND_COUNT = 3
-"""A cycle starts after this many consecutive checks in which a task's loss exceeds its threshold."""
-
-
-def plan_cycle(
-    definition: Definition,
-    base: Manifest,
-    label_counts: dict[str, int],
-    *,
-    event_count: float,
-    retraining_count: int,
-    can_train_encoder: bool = True,
-    site_counts: Mapping[str, Mapping[str, int]] = {},
-    capped_site_counts: Mapping[str, Mapping[str, int]] = {},
-) -> Cycle:
-    """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder.
-
-    `can_train_encoder` is whether the key holders would release the encoder's sum of the sites of `base`.
-    `site_counts` has each site's registered label counts, and `capped_site_counts` the members' capped ones.
-    """
-    cycle = read_state(base).cycle
-    capped_counts = _sum_capped_counts(site_counts, capped_site_counts)
-    age = base.version - (cycle.base_version if cycle else 0)
-    peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
-        age, event_count
-    )
-    returns = {task: TaskReturn(base, task, site_counts) for task in base.heads if cycle}
-    reason: CycleReason | None
-    if cycle is None or cycle.head_lags is UNSET or has_upgrade_found_divergence(definition, base):
-        # The heads of an earlier release can be biased, or belong to an earlier encoder.
-        reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
-        if read_state(base).embedding_norm is UNSET and base.version:
-            peak_rate = min(peak_rate, _UNMEASURED_PEAK_RATE)
-    elif reason := _find_restart_reason(
-        cycle, base, label_counts, site_counts, returns, retraining_count, can_train_encoder
-    ):
-        is_fine_tuning = (
-            definition.is_pretrained and cycle.reason is CycleReason.START and not cycle.has_ended
-        )
-        # Sites that join a few rounds late must not erase pretrained weights.
-        peak_rate = cycle.peak_rate if is_fine_tuning else max(peak_rate, _compute_restart_rate(cycle))
-    else:
-        return replace(
-            cycle,
-            # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
-            label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
-            capped_counts=capped_counts if cycle.capped_counts is UNSET else cycle.capped_counts,
-        )
-    keeps_failures = reason in (CycleReason.RETURN, CycleReason.NEW_TASK)
-    attempts = {task: item.create_attempt(keeps_failures=keeps_failures) for task, item in returns.items()}
-    if has_diverged(definition, base, reason) or is_restart_pending(definition, base):
-        reason, peak_rate = CycleReason.DIVERGENCE, 1.0
-    is_encoder_retry = (
-        reason is CycleReason.RETURN
-        and cycle is not None
-        and cycle.is_encoder_incomplete
-        and can_train_encoder
-    )
-    return Cycle(
-        base_version=base.version,
-        peak_rate=peak_rate,
-        label_counts=label_counts,
-        reason=reason,
-        retraining_count=retraining_count,
-        head_lags={},
-        return_attempts={task: attempt for task, attempt in attempts.items() if attempt} or UNSET,
-        capped_counts=capped_counts,
-        is_encoder_retry=is_encoder_retry or UNSET,
-    )
-
-
-def _sum_capped_counts(
-    site_counts: Mapping[str, Mapping[str, int]], capped_site_counts: Mapping[str, Mapping[str, int]]
-) -> dict[str, CappedCount]:
-    caps = {
-        task: count
-        for site_id, counts in capped_site_counts.items()
-        for task, count in counts.items()
-        if count < site_counts[site_id][task]
-    }
-    return {
-        task: CappedCount(cap=cap, total=sum(counts.get(task, 0) for counts in capped_site_counts.values()))
-        for task, cap in caps.items()
-    }
-
-
-def compute_migration_rate(parent: Manifest) -> float:
-    """Return the peak rate of the cycle after a migration. It keeps a running cycle's higher rate."""
-    cycle, tasks = read_state(parent).cycle, parent.settings.tasks
-    if cycle is None or cycle.has_ended:
-        return _compute_restart_rate(cycle)
-    label_counts = {task: count for task, count in cycle.label_counts.items() if task in tasks}
-    event_counts = estimate_event_counts(tasks, label_counts, read_state(parent).squared_errors)
-    annealing = _compute_annealing(parent.version - cycle.base_version, math.fsum(event_counts.values()))
-    return max(cycle.peak_rate * annealing, _compute_restart_rate(cycle))
-
-
-def _compute_restart_rate(previous: Cycle | None) -> float:
-    """Return the peak rate of a cycle after `previous`. It makes up for the rounds that were withheld."""
-    return max(RESTART_PEAK_RATE, previous.peak_rate * previous.withheld_fraction if previous else 0)
-
-
-def list_outdated_tasks(plan: RoundPlan, base: Manifest) -> set[str]:
-    """Return the tasks whose head was not fitted to the encoder with which the cycle has ended.
-
-    Such a head missed the last training round, or returned too late to follow the encoder's earlier steps.
-    """
-    cycle = get_state(plan).cycle
-    if cycle is None or not cycle.has_ended:
-        return set()
-    lags, is_last_trained_version = cycle.head_lags or {}, base.step_hash != UNCHANGED_STEP_HASH
-    return {
-        task
-        for task, head in base.heads.items()
-        if head.changed_version
-        and (
-            head.is_outdated
-            or (is_last_trained_version and head.is_stale)
-            or lags.get(task, 0) > _MAXIMUM_HEAD_LAG * cycle.peak_rate
-        )
-    }
-
-
-def _find_restart_reason(
-    cycle: Cycle,
-    base: Manifest,
-    label_counts: Mapping[str, int],
-    site_counts: Mapping[str, Mapping[str, int]],
-    returns: Mapping[str, TaskReturn],
-    retraining_count: int,
-    can_train_encoder: bool,
-) -> CycleReason | None:
-    if retraining_count != (cycle.retraining_count or 0):
-        return CycleReason.REQUEST
-    deferred_tasks = {task for task, item in returns.items() if item.is_deferred}
-    if label_counts.keys() - cycle.label_counts.keys() - deferred_tasks:
-        return CycleReason.NEW_TASK
-    delivered = {
-        task: count
-        for task, count in (cycle.delivered_counts or {}).items()
-        if task in label_counts and task in cycle.label_counts
-    }
-    if any(
-        count > _GROWTH_FACTOR * cycle.label_counts[task]
-        or _has_grown_below_cap(cycle, base, task, site_counts)
-        for task, count in delivered.items()
-    ):
-        return CycleReason.GROWTH
-    if cycle.is_encoder_incomplete and can_train_encoder and not cycle.is_encoder_retry:
-        return CycleReason.RETURN
-    if any(returns[task].is_due for task in delivered):
-        return CycleReason.RETURN
-    return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
-
-
-def _has_grown_below_cap(
-    cycle: Cycle, base: Manifest, task: str, site_counts: Mapping[str, Mapping[str, int]]
-) -> bool:
-    """Return whether the sites of `base` have grown under the cycle's cap, so no large count hides that."""
-    if (initial := (cycle.capped_counts or {}).get(task)) is None:
-        return False
-    counts = (site_counts.get(site_id, {}).get(task, 0) for site_id in base.heads[task].site_weights)
-    return sum(min(count, initial.cap) for count in counts) > _GROWTH_FACTOR * initial.total
-
-
-def advance_cycle(
-    cycle: Cycle,
-    plan: RoundPlan,
-    validations: dict[str, TaskValidation],
-    task_sites: Mapping[str, Collection[str]],
-    summed_tasks: Collection[str],
-) -> Cycle:
-    """Record a round of any phase in its cycle."""
-    cycle = replace(
-        cycle,
-        delivered_counts={
-            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in summed_tasks
-        },
-        return_attempts=advance_attempts(plan, task_sites) or UNSET,
-    )
-    if not cycle.has_ended:
-        return cycle
-    shifted_count = max((state.shifted_count for state in validations.values()), default=0)
-    return replace(cycle, validations=validations, shifted_round_count=shifted_count)
 
 
 def record_training_round(
@@ -263,17 +66,17 @@ def record_training_round(
     """Record a training round in its cycle. `member_counts` and `step_fractions` have the summed tasks."""
     cycle = get_directive(plan).cycle
     if is_encoder_withheld:
-        cycle = replace(cycle, withheld_rate_sum=(cycle.withheld_rate_sum or 0) + get_directive(plan).rate)
+        cycle = replace(cycle, withheld_rate_sum=cycle.withheld_rate_sum + get_directive(plan).rate)
     delivered_counts = {
         task: sum(counts[site_id] for site_id in task_sites[task]) for task, counts in member_counts.items()
     }
-    rate_sum, previous = (cycle.rate_sum or 0) + get_directive(plan).rate, cycle.trained_counts or {}
+    rate_sum, previous = cycle.rate_sum + get_directive(plan).rate, cycle.trained_counts
     trained_counts = {
         task: previous.get(task, 0)
         + get_directive(plan).rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
         for task in plan.settings.tasks
     }
-    head_lags, fitted_counts = dict(cycle.head_lags or {}), dict(cycle.fitted_counts or {})
+    head_lags, fitted_counts = dict(cycle.head_lags), dict(cycle.fitted_counts)
     for task, settings in plan.settings.tasks.items():
         if (count := delivered_counts.get(task)) is None:
             head_lags[task] = head_lags.get(task, 0) + get_directive(plan).rate
@@ -283,8 +86,18 @@ def record_training_round(
             head_lags[task] *= 1 - head_rate
         fitted_count = fitted_counts.get(task, count)
         fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
+    offline_sites = {*cycle.offline_sites, *plan.offline_sites}
+    # A comparison tests a challenger's heads, so missing just the last round does not count against them.
+    is_compared = get_directive(plan).state.incumbent is not None
     return replace(
         cycle,
+        outdated_tasks=tuple(
+            task
+            for task, lag in sorted(head_lags.items())
+            if lag > _MAXIMUM_HEAD_LAG * cycle.peak_rate or not (is_compared or task in delivered_counts)
+        ),
+        offline_sites=tuple(sorted(offline_sites)),
+        slow_sites=tuple(sorted(set(plan.members).difference(offline_sites, *task_sites.values()))),
         rate_sum=rate_sum,
         trained_counts=trained_counts,
         fitted_counts=fitted_counts,
@@ -294,6 +107,11 @@ def record_training_round(
 
 def is_training_complete(cycle: Cycle, base_version: int, event_count: float) -> bool:
     return _compute_annealing(base_version + 1 - cycle.base_version, event_count) < FINAL_ANNEALING
+
+
+def compute_annealed_peak(cycle: Cycle, base_version: int, event_count: float) -> float:
+    """Return what remains of the cycle's peak rate at `base_version`."""
+    return cycle.peak_rate * _compute_annealing(base_version - cycle.base_version, event_count)
 
 
 def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:

@@ -24,11 +24,15 @@ from mtfed.protocol.errors import FormatError
 from mtfed.protocol.label_checks import LabelReference
 from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.validation import TaskValidation
+from mtfed.protocol.validation import BestVersion, PairedGain, ValidationSummary
 
 STATE_VERSION: Final = 1
 _MAXIMUM_WITHHELD_FRACTION = 0.2
 """No single round has this fraction of a cycle's `rate_sum`. The first one often trains only the heads."""
+
+
+Outcome = Literal["promoted", "discarded", "incomplete"]
+"""A challenger is `incomplete` if it is discarded because one of its heads lacks the quorum."""
 
 
 class CappedCount(Struct, frozen=True, kw_only=True):
@@ -38,76 +42,78 @@ class CappedCount(Struct, frozen=True, kw_only=True):
     total: PositiveCount
 
 
-class ReturnAttempt(Struct, frozen=True, kw_only=True):
+class Attempt(Struct, frozen=True, kw_only=True):
     """Consecutive cycles that were to train a task on labels which validation rounds had delivered."""
 
-    first_version: Count
-    """The base version of the first of those cycles."""
-    deadline_seconds: NonNegative
-    """That of the rounds when the last one started."""
-    site_ids: tuple[Name, ...]
-    """The sites that delivered the task just before any of them."""
-    untrained_sites: tuple[Name, ...]
-    """Those of `site_ids` that have delivered it in no training round since."""
-    offline_sites: tuple[Name, ...] = ()
-    """Those of `site_ids` that were offline, or lacked the task, while they were `pending_sites`."""
-    pending_sites: tuple[Name, ...] | UnsetType = UNSET
-    """Those of `site_ids` that have delivered no validation round since the last cycle started."""
-    retry_count: Count = 0
-    """The number of those cycles that needed no site beyond the ones of the earlier cycles."""
-
-    @property
-    def unable_sites(self) -> set[str]:
-        """The sites that seem to deliver in validation rounds only."""
-        return set(self.untrained_sites).difference(self.offline_sites)
+    count: PositiveCount
+    label_count: Count
+    """The delivered count when the last of them started."""
 
 
 class Cycle(Struct, frozen=True, kw_only=True):
     """One rise and decay of the learning rate, and the rounds that follow it."""
 
     base_version: Count
-    """The version on which the cycle's first round trains."""
+    """The version on which the cycle's first training round trains."""
     peak_rate: Fraction
-    label_counts: dict[Name, Count]
-    """Each trained task's total when the cycle started."""
+    reason: CycleReason
     phase: str = "training"
     """The `Phase.name` of the last round."""
-    shifted_round_count: Count = 0
-    """The highest `TaskValidation.shifted_count`."""
-    reason: CycleReason | UnsetType = UNSET
     has_ended: bool = False
     """Whether that is the last phase, in which the model no longer changes."""
-    retraining_count: Count | UnsetType = UNSET
-    """The number of `mtfed admin retrain` commands before the cycle started."""
-    delivered_counts: dict[Name, Count] | UnsetType = UNSET
-    """The label counts of the last round's updates, for each task that met its quorum."""
-    trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
-    """The mean of those counts over the cycle's rounds, under `count_limits` and weighted by the rates."""
-    fitted_counts: dict[Name, NonNegative] | UnsetType = UNSET
+    is_restart: bool = False
+    """Whether the cycle trains a challenger from the initial weights."""
+    is_provisional: bool = False
+    """Whether a challenger follows it at once: if it extends a first cycle whose rate had already fallen, or
+    if it is `incomplete` although other tasks needed it."""
+    retraining_count: Count = 0
+    forgetting_count: Count = 0
+    """The numbers of `admin retrain` and `admin revoke --forget` commands before the cycle started."""
+    label_counts: dict[Name, Count]
+    """Each trained task's total when the cycle started."""
+    capped_counts: dict[Name, CappedCount] = {}
+    """For each task that had a site above the cap then."""
+    changed_tasks: tuple[Name, ...] = ()
+    """The tasks that then had other data than the incumbent was trained on."""
+    attempts: dict[Name, Attempt] = {}
+
+    # The last round, for each task that met its quorum:
+    registered_counts: dict[Name, Count] = {}
+    """The label counts of its updates."""
+    delivered_counts: dict[Name, Count] = {}
+    """The same under `count_limits`."""
+    revised_tasks: tuple[Name, ...] = ()
+
+    # The training rounds:
+    trained_counts: dict[Name, NonNegative] = {}
+    """The mean of `delivered_counts`, weighted by the rates."""
+    fitted_counts: dict[Name, NonNegative] = {}
     """Their mean weighted by each round's share in the head, which is largest for the last rounds."""
-    rate_sum: NonNegative | UnsetType = UNSET
-    head_lags: dict[Name, NonNegative] | UnsetType = UNSET
-    """For each head that has missed rounds of the cycle: the sum of their rates, less what its later steps
-    have made up for. It is unset in a cycle of release 0.3.1 or earlier."""
-    validations: dict[Name, TaskValidation] | UnsetType = UNSET
-    """It is set after the cycle's end."""
-    withheld_rate_sum: NonNegative | UnsetType = UNSET
+    rate_sum: NonNegative = 0.0
+    withheld_rate_sum: NonNegative = 0.0
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
-    is_encoder_retry: bool | UnsetType = UNSET
-    """Whether the cycle makes up for an incomplete one. If it is incomplete too, no other follows it."""
-    return_attempts: dict[Name, ReturnAttempt] | UnsetType = UNSET
-    """For each task whose sites had labels that the model lacked when the cycle started."""
-    capped_counts: dict[Name, CappedCount] | UnsetType = UNSET
-    """For each task that had a site above the cap in the cycle's first round."""
+    head_lags: dict[Name, NonNegative] = {}
+    """For each head that has missed rounds: the sum of their rates, less what later steps made up for."""
+    offline_sites: tuple[Name, ...] = ()
+    """The members that were down in any of them."""
+    slow_sites: tuple[Name, ...] = ()
+    """The other members that missed the last one."""
+    outdated_tasks: tuple[Name, ...] = ()
+    """See `HeadRecord.is_outdated`."""
+
+    # The comparison:
+    gains: dict[Name, PairedGain] = {}
+    comparison_round_count: Count = 0
+    outcome: Outcome | None = None
 
     @property
     def withheld_fraction(self) -> float:
-        return (self.withheld_rate_sum or 0) / (self.rate_sum or 1)
+        return self.withheld_rate_sum / (self.rate_sum or 1)
 
     @property
     def is_encoder_incomplete(self) -> bool:
         """Whether the cycle has ended with too many withheld rounds for the encoder to have converged."""
-        return bool(self.has_ended) and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
+        return self.has_ended and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
 
 
 class TaskRecord(Struct, frozen=True, kw_only=True):
@@ -118,13 +124,46 @@ class TaskRecord(Struct, frozen=True, kw_only=True):
     """The mean squared difference of the task's training head and its targets."""
 
 
+class Incumbent(Struct, frozen=True, kw_only=True):
+    """The state of the served model while a challenger trains."""
+
+    tasks: dict[Name, TaskRecord]
+    affinity: dict[Name, dict[Name, Finite]]
+    embedding_norm: Positive | UnsetType = UNSET
+    outdated_tasks: tuple[Name, ...]
+
+
+class TaskValidation(Struct, frozen=True, kw_only=True):
+    """A task's last report on a served model."""
+
+    summary: ValidationSummary
+    version: Count
+    """The last version that it is known to describe."""
+    is_current: bool = False
+    """Whether the served model has not changed since, so that the sites need not report again."""
+    reference: BestVersion | None = None
+    """The last score of a completed model or, while that is clearly lower, the score that it fell from."""
+
+
 class LearnerState(Struct, frozen=True, kw_only=True):
+    """`tasks`, `affinity` and `embedding_norm` describe the challenger, if there is one."""
+
     format_version: Literal[1] = STATE_VERSION
     cycle: Cycle | None = None
     tasks: dict[Name, TaskRecord] = {}
     affinity: dict[Name, dict[Name, Finite]] = {}
     embedding_norm: Positive | UnsetType = UNSET
     """The mean over all sites' rows."""
+    incumbent: Incumbent | None = None
+    validations: dict[Name, TaskValidation] = {}
+    missed_round_counts: dict[Name, PositiveCount] = {}
+    """For each task that is below its quorum, the consecutive rounds in which it was."""
+    incomplete_count: Count = 0
+    """The consecutive challengers that were `incomplete`."""
+    forgotten_count: Count = 0
+    """The `Cycle.forgetting_count` that the served model satisfies."""
+    first_influence_version: Count = 0
+    """No update of an earlier version has affected the model, because of a `revoke --forget`."""
     confirmed_counts: dict[Name, Count] = {}
     """For each task, the most subjects that a training round's sum has had."""
     count_limits: dict[Name, dict[Name, PositiveCount]] = {}
@@ -146,6 +185,13 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     def get_record(self, task: str) -> TaskRecord:
         return self.tasks.get(task, TaskRecord())
 
+    def get_served_record(self, task: str) -> TaskRecord:
+        return (self.incumbent or self).tasks.get(task, TaskRecord())
+
+    def has_head(self, task: str) -> bool:
+        """Return whether the task has met its quorum in a training round of the model that is trained."""
+        return self.get_record(task).squared_error is not UNSET
+
     def get_task(self, task: str) -> TaskState:
         return self.get_record(task).head
 
@@ -160,7 +206,7 @@ def read_state(manifest: Manifest) -> LearnerState:
     document = manifest.learning_state
     try:
         return msgspec.convert(
-            document if "format_version" in document else convert_unversioned_state(document), LearnerState
+            document if "format_version" in document else convert_unversioned_state(manifest), LearnerState
         )
     except msgspec.ValidationError as error:
         raise FormatError(f"invalid learning_state in version {manifest.version}: {error}") from error

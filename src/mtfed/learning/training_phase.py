@@ -11,10 +11,9 @@ from mtfed.codec import derive_sign_seed, encode_step
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import Directive, get_state
-from mtfed.learning.divergence import list_diverged_tasks
 from mtfed.learning.evidence import update_cross_validation
 from mtfed.learning.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
-from mtfed.learning.learner import PlanningContext, SealedRound, Step, list_idle_tasks
+from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head, list_idle_tasks
 from mtfed.learning.optimizer import Transform, compute_encoder_step
 from mtfed.learning.schedule import (
     RESTART_PEAK_RATE,
@@ -27,9 +26,8 @@ from mtfed.learning.schedule import (
     is_training_complete,
     record_training_round,
 )
-from mtfed.learning.state import LearnerState, read_state
+from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
-from mtfed.learning.upgrade import encode_measurement_step, is_measurement_round
 from mtfed.learning.weights import (
     MAXIMUM_LABEL_COUNT,
     compute_noise_variances,
@@ -65,12 +63,12 @@ class TrainingPhase:
         rate = compute_rate(cycle, base.version, event_count)
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
         noise_strength *= compute_noise_factor(cycle, base.version, event_count, directive.step_factor)
-        can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base))
+        can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         return replace(
             directive,
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
-                context.capped_totals, directive.event_counts, read_state(base), noise_strength
+                context.capped_totals, directive.event_counts, state, noise_strength
             ),
             rate=rate,
             weight_decay=compute_weight_decay(
@@ -85,11 +83,9 @@ class TrainingPhase:
         )
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
-        state, training = get_state(plan), directive.training
-        if any(task in plan.settings.tasks for task in list_diverged_tasks(state)):
-            training = replace(training, anchor_strength=0.0)
+        state = get_state(plan)
         task_states = {task: state.get_task(task) for task in directive.loss_weights}
-        return replace(directive, training=training, task_states=task_states)
+        return replace(directive, task_states=task_states)
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         plan, sums = sealed.plan, sealed.sums
@@ -121,12 +117,10 @@ class TrainingPhase:
             embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
         )
 
-    def _encode_step(self, sealed: SealedRound, heads: Mapping[str, FreshHead]) -> tuple[bytes, bytes | None]:
+    def _encode_step(self, sealed: SealedRound, heads: Mapping[str, FreshHead]) -> tuple[bytes, bytes]:
         """Return the step and the next optimizer state."""
         plan, layout = sealed.plan, sealed.definition.layout
         assert plan.code is not None
-        if is_measurement_round(plan, sealed.parent, heads):
-            return encode_measurement_step(layout, sealed.parent, heads), None
         encoder_step, optimizer_state = compute_encoder_step(
             self.optimizer_factory(plan),
             layout=layout,
@@ -157,10 +151,9 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
         context.capped_totals,
         len(context.definition.features),
     )
-    base_state = read_state(context.base)
-    event_counts = estimate_event_counts(tasks, totals, base_state.squared_errors)
+    event_counts = estimate_event_counts(tasks, totals, state.squared_errors)
     effective_counts = {
-        task: total * compute_row_gain(base_state.get_task(task).row_ratio) for task, total in totals.items()
+        task: total * compute_row_gain(state.get_task(task).row_ratio) for task, total in totals.items()
     }
     exponent = context.settings.aggregation.task_weight_exponent
     task_weights, step_factor = limit_task_weights(
@@ -186,7 +179,7 @@ def _plan_input_decay(directive: Directive, context: PlanningContext, rate: floa
         rate,
         estimate_distinct_event_count(directive.task_weights, totals, event_counts),
         code_count=len(definition.features),
-        has_stale_head=_has_stale_head(context.base),
+        has_stale_head=_has_stale_head(context.base, directive.state),
     )
     if directive.cycle.peak_rate <= RESTART_PEAK_RATE:
         # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
@@ -196,8 +189,8 @@ def _plan_input_decay(directive: Directive, context: PlanningContext, rate: floa
     return 0.0 if age < _INPUT_DECAY_DELAY_ROUND_COUNT else decay
 
 
-def _has_stale_head(base: Manifest) -> bool:
-    return any(head.is_stale and not head.is_untrained for head in base.heads.values())
+def _has_stale_head(base: Manifest, state: LearnerState) -> bool:
+    return any(has_trained_head(base, state, task) for task in base.stale_tasks)
 
 
 def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:

@@ -2,7 +2,6 @@
 
 from mtfed.learning.directive import Directive
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
-from mtfed.learning.schedule import list_outdated_tasks
 from mtfed.learning.state import LearnerState
 from mtfed.learning.training_phase import create_frozen_directive
 from mtfed.protocol.learning import TrainingDirective
@@ -19,4 +18,5 @@ class ValidationPhase:
         return directive
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
-        return Step(outdated_tasks=list_outdated_tasks(sealed.plan, sealed.base)), state
+        assert state.cycle is not None
+        return Step(outdated_tasks=sealed.parent.heads.keys() & state.cycle.outdated_tasks), state

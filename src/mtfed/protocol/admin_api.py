@@ -16,6 +16,7 @@ from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
 from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
+from mtfed.protocol.validation import PairedGain
 
 MAXIMUM_ROUND_COUNT = 1000
 MAXIMUM_INVITATION_COUNT = 100
@@ -50,6 +51,8 @@ class InviteRequest(Struct, frozen=True, kw_only=True):
 
 class RevokeRequest(Struct, frozen=True, kw_only=True):
     site_id: Name
+    forgets: bool = False
+    """Whether to replace the model by one that is trained without the site."""
 
 
 class PauseRequest(Struct, frozen=True, kw_only=True):
@@ -166,6 +169,11 @@ class CycleStatus(Struct, frozen=True, kw_only=True):
     """The version on which its first round trained."""
     has_pending_request: bool
     """Whether the next round starts another cycle, because of `mtfed admin retrain`."""
+    challenger: Literal["training", "promoted", "discarded", "incomplete"] | None = None
+    """None in a first cycle. An `incomplete` challenger was discarded, because a head lacked its quorum."""
+    gains: dict[Name, PairedGain] = {}
+    is_forgetting: bool = False
+    """Whether the latest version still has the influence of a site that was revoked with `--forget`."""
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):

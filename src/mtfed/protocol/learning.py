@@ -114,8 +114,6 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
     """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
-    is_diverged: bool | UnsetType = UNSET
-    """Whether the head belongs to an encoder that a `divergence` cycle has reset, and is not cleared yet."""
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
@@ -142,6 +140,11 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     embedding_norm: Positive = 1.0
     validation_scopes: dict[Name, ValidationScope] = {}
     """The default is the whole report."""
+    cycle_version: Count = 0
+    """The base version of the cycle, which identifies a site's `Baseline`."""
+    checks_revisions: bool = False
+    comparison_bounds: dict[Name, Positive] = {}
+    """For each task that the round compares, the bound of a subject's difference."""
     shares_validation_noise: bool = False
     """It would protect no site in a round without masks."""
     is_last_round_unread: bool = False
@@ -162,5 +165,5 @@ class CycleReason(enum.StrEnum):
     RETURN = "return"
     """A task's or the encoder's sites are back, after they missed the end or much of the last cycle."""
     SHIFT = "shift"
-    DIVERGENCE = "divergence"
-    """An upgrade or a request has found the model far worse than a constant, so training starts anew."""
+    """The labels or the features of subjects that the last cycle trained on were revised."""
+    FORGET = "forget"

@@ -6,7 +6,7 @@ from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, decode
 from mtfed.protocol.commands import CommandEndpoint
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.site_api import VersionsRequest
-from mtfed.protocol.validation import BestVersion, MetricSummary, ValidationSummary, VersionValidation
+from mtfed.protocol.validation import MetricSummary, ValidationSummary, VersionValidation
 
 MAXIMUM_TAG_COUNT = 32
 """Every site stores each tagged version."""
@@ -48,50 +48,23 @@ class ValidationResponse(Struct, frozen=True, kw_only=True):
     versions: list[VersionValidation]
 
 
-class BestVersionsResponse(Struct, frozen=True, kw_only=True):
-    tasks: dict[Name, BestVersion]
-
-
 GET_TAGS = Endpoint("/v1/admin/tags", Empty, Tags)
 SET_TAG = CommandEndpoint("/v1/admin/tag", TagRequest)
 LIST_CONTRIBUTIONS = Endpoint("/v1/admin/contributions", ContributionsRequest, ContributionsResponse)
 LIST_VALIDATION = Endpoint("/v1/admin/validation", VersionsRequest, ValidationResponse)
-GET_BEST_VERSIONS = Endpoint("/v1/admin/best-versions", Empty, BestVersionsResponse)
 
 
 # These structs name only the fields of a `Manifest` that a listing needs. The decoder skips the others.
 
 
 class _HeadValidation(msgspec.Struct, gc=False):
-    changed_version: int = 0
     parent_validation: ValidationSummary | None = None
     metrics: dict[str, MetricSummary] = {}
-    site_weights: msgspec.Raw = msgspec.Raw()
-
-
-class _TaskValidation(msgspec.Struct, gc=False):
-    check_version: int = 0
-
-
-class _Cycle(msgspec.Struct, gc=False):
-    base_version: int
-    reason: str = ""
-    validations: dict[str, _TaskValidation] = {}
-
-
-class _LearningState(msgspec.Struct, gc=False):
-    cycle: _Cycle | None = None
-
-
-class _Specification(msgspec.Struct, gc=False):
-    version: int = 0
 
 
 class _ManifestValidation(msgspec.Struct, gc=False):
     version: int
     heads: dict[str, _HeadValidation]
-    specification: _Specification = msgspec.field(default_factory=_Specification)
-    learning_state: _LearningState = msgspec.field(default_factory=_LearningState)
 
 
 class _Receipt(msgspec.Struct, gc=False):
@@ -118,33 +91,13 @@ class _ManifestSites(msgspec.Struct, gc=False):
 
 def extract_validation(encoded_manifest: Buffer) -> VersionValidation:
     """Return the metrics that a manifest records, which are those of its parent version."""
-    return _convert_validation(decode(encoded_manifest, _ManifestValidation))
-
-
-def extract_ranking_input(encoded_manifest: Buffer) -> tuple[VersionValidation, dict[str, bytes]]:
-    """Return `extract_validation`, and each head's `site_weights`. Few are read, so they stay encoded."""
     manifest = decode(encoded_manifest, _ManifestValidation)
-    weights = {task: bytes(head.site_weights) for task, head in manifest.heads.items()}
-    return _convert_validation(manifest), weights
-
-
-def _convert_validation(manifest: _ManifestValidation) -> VersionValidation:
     summaries = {
         task: summary
         for task, head in manifest.heads.items()
         if (summary := head.parent_validation or _convert_site_means(head.metrics))
     }
-    trained_tasks = tuple(task for task, head in manifest.heads.items() if head.changed_version)
-    cycle = manifest.learning_state.cycle or _Cycle(base_version=-1)
-    return VersionValidation(
-        version=manifest.version - 1,
-        tasks=summaries,
-        next_trained_tasks=trained_tasks,
-        cycle_reason=cycle.reason if cycle.base_version == manifest.version - 1 else None,
-        precedes_migration=manifest.specification.version == manifest.version,
-        has_cycle_ended=bool(cycle.validations),
-        unchanged_tasks=tuple(task for task, state in cycle.validations.items() if not state.check_version),
-    )
+    return VersionValidation(version=manifest.version - 1, tasks=summaries)
 
 
 def _convert_site_means(metrics: dict[str, MetricSummary]) -> ValidationSummary | None:

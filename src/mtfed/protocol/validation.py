@@ -4,8 +4,8 @@ from typing import Literal
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, PositiveCount, Struct
 
-ValidationScope = Literal["report", "loss_change", "change_flag"]
-"""What a site sends of a task's validation: its sums, its loss minus the `Baseline`, or whether that is 0."""
+ValidationScope = Literal["report", "change_flag"]
+"""Whether a site sends a task's validation sums, or at most the flag of a revision of its data."""
 
 
 class ValidationMetrics(Struct, frozen=True, kw_only=True):
@@ -46,10 +46,22 @@ SUM_NAMES = tuple(name for name in ValidationReport.__struct_fields__ if name.en
 
 
 class Baseline(Struct, frozen=True, kw_only=True):
-    """A task's validation loss at one site, when the site first validated a model."""
+    """A sample of a task's training subjects, as of a site's first round in a cycle. It stays at the site."""
 
-    model_hash: str
-    mean_loss: float
+    version: Count
+    """The cycle's base version."""
+    subjects: bytes
+    revision_version: Count = 0
+    """The base version of the last cycle whose data was a revision of that of the cycle before."""
+    is_revised: bool = False
+    """Whether a restore has brought the cycle back after a revision."""
+
+
+class PairedGain(Struct, frozen=True, kw_only=True):
+    """The fraction of a task's squared error that a challenger removes on the validation subjects."""
+
+    value: Finite
+    standard_error: NonNegative
 
 
 class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
@@ -98,31 +110,10 @@ class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
         return self.squared_error if self.log_loss is None else self.log_loss
 
 
-class TaskValidation(Struct, frozen=True, kw_only=True):
-    """A task's one summary of a cycle's last model, and the schedule of the checks of its loss."""
-
-    summary: ValidationSummary
-    delivered_fraction: Fraction = 1.0
-    """The fraction of the task's labels at the sites of the round of `summary`, with or without a report."""
-    check_version: Count = 0
-    """The base version from which the next check is due. It is 0 until a site's data has changed."""
-    check_interval: PositiveCount = 1
-    shifted_count: Count = 0
-    """The number of consecutive checks that have found the loss far from its baseline."""
-
-
 class VersionValidation(Struct, frozen=True, kw_only=True):
     version: Count
     """The version that the sites scored. The manifest of the next version records the metrics."""
     tasks: dict[Name, ValidationSummary]
-    next_trained_tasks: tuple[Name, ...] = ()
-    """The tasks that have a trained head in the next version."""
-    cycle_reason: str | None = None
-    """The reason of the cycle that starts on this version, if one does. The sites then score it anew."""
-    precedes_migration: bool = False
-    has_cycle_ended: bool = False
-    unchanged_tasks: tuple[Name, ...] = ()
-    """After a cycle's end, the tasks whose validation data has not changed since its model was scored."""
 
 
 class BestVersion(Struct, frozen=True, kw_only=True):

@@ -112,6 +112,9 @@ class InProcessFederation:
         self.suspended_sites: set[str] = set()
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
+        self.forgetting_count = 0
+        """Raise it and remove a site's `label_counts` for the effect of `mtfed admin revoke --forget`."""
+        self.initial_encoder = initial_model.encoder
         self._refusal_reason: RefusalReason | None = None
         self._retry_rms: tuple[float, ...] = ()
         self._tasks_below_minimum: set[str] = set()
@@ -179,6 +182,7 @@ class InProcessFederation:
             retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
+            forgetting_count=self.forgetting_count,
             learner=self.learner,
             offline_sites=members.keys() - {update.receipt.site_id for update in self.manifest.updates},
             site_policies={
@@ -245,6 +249,7 @@ class InProcessFederation:
                 receipts=receipts,
                 answers=self._collect_answers(plan, plan.masking, receipts, blobs) if plan.masking else (),
                 read_payload=lambda receipt: blobs[receipt.digest],
+                initial_encoder=self.initial_encoder,
                 learner=self.learner,
                 thread_count=thread_count,
             )

@@ -7,15 +7,15 @@ from typing import NamedTuple
 
 from mtfed import codec
 from mtfed.codec import Model
-from mtfed.protocol.base import Digest
+from mtfed.protocol.base import Digest, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.storage.records import get_snapshot_key, get_step_key
+from mtfed.storage.records import get_manifest_key, get_snapshot_key, get_step_key
 
 
 class RebuiltVersion(NamedTuple):
@@ -71,6 +71,20 @@ class Rebuilder:
             report_progress(f"Rebuilding version {version}", step_count, step_count + remaining_count)
             step_count += 1
         return rebuilt.model
+
+    async def rebuild_initial_encoder(self, version: int) -> codec.Vector:
+        """Return the encoder of version 0 after the migrations up to `version`. No update has affected it."""
+        steps = []
+        while version > 0:
+            (record,) = await self.list_versions(version, 1)
+            manifest = decode(await self.get_blob(get_manifest_key(record)), Manifest)
+            if manifest.is_migration:
+                steps.append(await self.get_blob(get_step_key(record)))
+            version = manifest.specification_version - manifest.is_migration
+        model = await self.rebuild_model(0)
+        for step in reversed(steps):
+            model = await asyncio.to_thread(codec.apply_step, self.definition.layout, model, step)
+        return model.encoder
 
     async def iterate_versions(
         self, last_version: int, *, cached: RebuiltVersion | None = None

@@ -91,6 +91,8 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     """Whether the migration of the last `admin apply` could not be committed."""
     retraining_count: Count | UnsetType = UNSET
     """Raised by each `admin retrain`. A round that finds another value in its cycle starts a new cycle."""
+    forgetting_count: Count = 0
+    """The same for `admin revoke --forget`."""
 
     def hash_tasks(self) -> Digest:
         """Return `PollResponse.tasks_hash`. It covers `added_tasks`, which a site must fetch too."""

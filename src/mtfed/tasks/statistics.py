@@ -45,8 +45,8 @@ COUNT_NAMES = (
     "training_subject_count",
 )
 """The counts in the `validation` field."""
-_CHANGE_NAMES = ("changed_site_count", "loss_change", "loss_change_variance")
-"""Its values for the scopes other than a report. See `ValidationScope`."""
+_REVISION_NAME = "revised_subject_count"
+"""A site's count of training subjects if its data was revised since the cycle started, and otherwise 0."""
 _CROSS_VALIDATION_NAMES = ("covariance_sum", "variance_sum", "change_sum")
 """Of the labels' ranks: their covariance with cross-validated scores' ranks, their variance, and how often
 their sign changes over time. A subject's own term in each is within ±1."""
@@ -63,7 +63,7 @@ def get_statistics_dtype(head_size: int | None, extra_fields: Mapping[str, int] 
 @functools.lru_cache(maxsize=256)
 def _create_dtype(head_size: int | None, extra_fields: tuple[tuple[str, int], ...]) -> np.dtype[np.void]:
     fields: list[Any] = [
-        ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, *_CHANGE_NAMES)])
+        ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, _REVISION_NAME)])
     ]
     if head_size is not None:
         head = [

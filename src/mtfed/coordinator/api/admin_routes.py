@@ -68,7 +68,6 @@ class AdminRoutes:
             create_route(listings.GET_TAGS, self._get_tags),
             create_route(listings.LIST_CONTRIBUTIONS, self._list_contributions),
             create_route(listings.LIST_VALIDATION, self._list_validation),
-            create_route(listings.GET_BEST_VERSIONS, self._find_best_versions),
             web.get(blob_path, self._download_blob, allow_head=False),
         ]
 
@@ -139,11 +138,6 @@ class AdminRoutes:
     async def _list_validation(self, request: VersionsRequest) -> listings.ValidationResponse:
         versions = await self._listings.list_validation(request.first_version, request.version_count)
         return listings.ValidationResponse(versions=versions)
-
-    async def _find_best_versions(self, _: Empty) -> listings.BestVersionsResponse:
-        await self._view.synchronize_revision()
-        ranking = await self._listings.update_ranking(self._view.round.latest.version)
-        return listings.BestVersionsResponse(tasks=ranking.find_best_versions())
 
     async def _dump_metadata(self, _: Empty) -> MetadataDump:
         """Read the live keys at one revision, and add the immutable history up to that revision."""

@@ -172,7 +172,7 @@ def list_encoder_alerts(manifest: Manifest) -> list[str]:
     """In the first round, small sites and those with a privacy budget often train only the heads."""
     cycle = read_state(manifest).cycle
     if cycle is not None and cycle.is_encoder_incomplete:
-        remedy = "Run `mtfed admin retrain`" if cycle.is_encoder_retry else "A cycle starts"
+        remedy = "Run `mtfed admin retrain`" if cycle.attempts else "A cycle starts"
         return [
             f"the encoder has not converged: it missed {cycle.withheld_fraction:.0%} of the last cycle's "
             f"training, {_WITHHOLDING_CAUSE}. {remedy} once enough sites can train it"

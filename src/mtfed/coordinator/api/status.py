@@ -28,7 +28,7 @@ from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_state
-from mtfed.learning.state import Cycle, read_state
+from mtfed.learning.state import LearnerState, read_state
 from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus, SiteStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
@@ -130,7 +130,7 @@ class StatusReporter:
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=round_logic.get_required_site_count(record, settings, is_masked=is_masked),
             cycle=_describe_cycle(
-                (get_state(plan) if current_round and plan else read_state(manifest)).cycle, settings
+                get_state(plan) if current_round and plan else read_state(manifest), settings
             ),
             retraining_count=settings.retraining_count or 0,
             removed_tasks=settings.removed_tasks,
@@ -201,12 +201,15 @@ class StatusReporter:
             return ReplicaStatus(address=address, state="unreachable", is_leader=False)
 
 
-def _describe_cycle(cycle: Cycle | None, settings: SettingsRecord) -> CycleStatus | None:
-    if cycle is None or not cycle.reason:
+def _describe_cycle(state: LearnerState, settings: SettingsRecord) -> CycleStatus | None:
+    if (cycle := state.cycle) is None:
         return None
     return CycleStatus(
         state="incomplete" if cycle.is_encoder_incomplete else "converged" if cycle.has_ended else "training",
         reason=cycle.reason,
         base_version=cycle.base_version,
-        has_pending_request=(cycle.retraining_count or 0) != (settings.retraining_count or 0),
+        has_pending_request=cycle.retraining_count != (settings.retraining_count or 0),
+        challenger="training" if state.incumbent else cycle.outcome,
+        gains=cycle.gains,
+        is_forgetting=state.forgotten_count != settings.forgetting_count,
     )

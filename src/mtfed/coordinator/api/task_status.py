@@ -4,8 +4,8 @@ from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import list_recoveries
-from mtfed.learning.returns import TaskReturn
 from mtfed.learning.state import read_state
+from mtfed.learning.triggers import get_retry_version
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.settings import Settings
@@ -86,9 +86,8 @@ def describe_task(
             "Without the site that has the most, its sites have too few subjects in one class. To train it, "
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
-    elif task in manifest.heads and read_state(manifest).cycle:
-        site_counts = {site.site_id: site.label_counts for site in members}
-        advice = _describe_deferral(TaskReturn(manifest, task, site_counts))
+    elif task in manifest.heads:
+        advice = _describe_deferral(manifest, task)
     return TaskStatus(
         state=head.state,
         changed_version=head.changed_version,
@@ -109,14 +108,18 @@ def list_deferral_alerts(tasks: Mapping[str, TaskStatus]) -> list[str]:
     ]
 
 
-def _describe_deferral(task_return: TaskReturn) -> str | None:
-    if not task_return.is_deferred:
+def _describe_deferral(manifest: Manifest, task: str) -> str | None:
+    """An incomplete encoder has an alert of its own."""
+    cycle = read_state(manifest).cycle
+    if not cycle or cycle.is_encoder_incomplete or not (version := get_retry_version(cycle, manifest, task)):
         return None
-    names = format_names(task_return.list_unable_sites())
+    site_ids = {*manifest.heads[task].site_weights, *manifest.heads[task].withheld_sites}
+    names = format_names(
+        sorted(site_ids.intersection(cycle.slow_sites) or site_ids.intersection(cycle.offline_sites))
+    )
     return (
-        f"{_DEFERRAL}{names and f': {names}'}. "
-        "Raise `round_seconds`, or repair those sites and run `mtfed admin retrain`. Otherwise the next "
-        f"attempt follows version {task_return.retry_version}."
+        f"{_DEFERRAL}{names and f': {names}'}. Raise `round_seconds`, or repair those sites and run "
+        f"`mtfed admin retrain`. Otherwise the next attempt follows version {version}."
     )
 
 

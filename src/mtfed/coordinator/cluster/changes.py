@@ -36,9 +36,12 @@ async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
     if (site := view.sites.get(request.site_id)) is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"site {request.site_id} was never invited")
     site = site.pin_quorum_tasks(view.settings).mark_revoked()
-    return _replace_record(
-        view, SITE_PREFIX + request.site_id, replace(site, revoked_at=site.revoked_at or time.time())
-    )
+    puts = {SITE_PREFIX + request.site_id: encode(replace(site, revoked_at=site.revoked_at or time.time()))}
+    if request.forgets:
+        puts[SETTINGS_KEY] = encode(
+            replace(view.settings, forgetting_count=view.settings.forgetting_count + 1)
+        )
+    return Change(puts=puts, conditions=view.get_conditions(*puts))
 
 
 def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:

@@ -4,11 +4,11 @@ from dataclasses import dataclass
 
 from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
-from mtfed.coordinator.blobs.listings import Listings
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.dashboard.views import Highlights
+from mtfed.learning.served_metrics import find_best_versions, list_task_alerts
 from mtfed.protocol import admin_api
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.manifest import RoundResult, VersionRecord
@@ -22,7 +22,6 @@ class ReplicaSource:
     _view: ClusterView
     _history: History
     _replicator: Replicator
-    _listings: Listings
     _status: StatusReporter
 
     async def get_status(self) -> admin_api.ClusterStatus:
@@ -30,12 +29,12 @@ class ReplicaSource:
 
     async def get_highlights(self) -> Highlights:
         with self._health.translate_store_errors():
-            ranking = await self._listings.update_ranking(self._view.round.latest.version)
-        best_versions = ranking.find_best_versions()
+            latest = await self._history.get_manifest(self._view.round.latest)
+        best_versions = find_best_versions(latest)
         return Highlights(
             tags=self._view.tags.versions,
             best_versions=best_versions,
-            task_alerts=ranking.list_alerts(self._view.settings.settings.tasks),
+            task_alerts=list_task_alerts(latest),
             commit_times={
                 best.version: await self.get_commit_time(best.version) for best in best_versions.values()
             },

@@ -23,6 +23,7 @@ from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, needs_third_answer
+from mtfed.learning.challenger import needs_initial_encoder
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
@@ -76,7 +77,7 @@ class Aggregator:
             plan = await self._history.get_plan(record)
             if plan.code is not None:
                 layout = (await self._history.get_definition(plan.base_version)).layout
-                model = (await self._load_version(record.latest)).model
+                model = (await self._load_version(record.latest)).model.trained
                 await asyncio.to_thread(
                     compute_training_encoder, layout, model, thread_count=self._thread_count
                 )
@@ -278,6 +279,10 @@ class Aggregator:
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
             )
         definition = await self._history.get_definition(plan.base_version)
+        initial_encoder = None
+        if needs_initial_encoder(definition, plan):
+            rebuilder = self._history.create_rebuilder(thread_count=self._thread_count)
+            initial_encoder = await rebuilder.rebuild_initial_encoder(plan.base_version)
         async with self._repair_on_corruption([*receipts, *answers]):
             return await asyncio.to_thread(
                 aggregate_round,
@@ -291,6 +296,7 @@ class Aggregator:
                 answers=answers,
                 read_payload=self._read_payload,
                 early_sum=self._take_early_sum(definition, plan),
+                initial_encoder=initial_encoder,
                 thread_count=self._thread_count,
             )
 

@@ -189,6 +189,7 @@ class RoundDriver:
                 for site_id, site in view.sites.items()
             },
             retraining_count=settings.retraining_count or 0,
+            forgetting_count=settings.forgetting_count,
             offline_sites=self._monitor.table.list_offline_sites(label_counts, self._monitor.get_context()),
         )
         encoded_plan = _encode_plan(plan)

@@ -24,6 +24,9 @@ class LocalRound:
 
     round_number: int
     base: Model
+    """The model that the cycle trains: the base version's challenger, or else its own."""
+    incumbent: Model | None = None
+    """The base version's model, if it has a challenger."""
     base_model_hash: str
     directive: TrainingDirective
     subspace: Subspace | None
@@ -44,6 +47,10 @@ class LocalRound:
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
     """It is called after every batch."""
+
+    @property
+    def served(self) -> Model:
+        return self.incumbent or self.base
 
     def derive_noise_key(self, key: bytes, *values: bytes) -> bytes:
         """Return the key of the noise for `values`, which include its scale.

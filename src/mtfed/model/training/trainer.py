@@ -5,10 +5,12 @@ import numpy as np
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
+from mtfed.model.training.comparison_terms import compute_comparison_sums
 from mtfed.model.training.cross_validation import cross_validate_task
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
 from mtfed.model.training.rare_codes import TrainingFeatures
+from mtfed.model.training.revisions import add_revision_flags
 from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
@@ -17,7 +19,9 @@ from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
 
-SUM_FUNCTIONS: list[SumFunction] = []
+SUM_FUNCTIONS: list[SumFunction] = [
+    compute_comparison_sums,
+]
 """See `mtfed.model.training.subject_sums`."""
 
 
@@ -74,6 +78,7 @@ class LocalTrainer:
                     store_sum(context, item, item.sum_terms())
                 if self._reports_metrics:
                     add_validation_statistics(context)
+                    add_revision_flags(context)
                 if inputs.subspace is None:
                     return create_untrained_result(context.statistics)
                 for name, statistics in context.statistics.items():

@@ -18,7 +18,7 @@ from mtfed.model.training.sampling import Rows, compute_row_weights
 from mtfed.model.training.validation_sums import ValidationRows, compute_sums
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
+from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from mtfed.tasks import create_task_type
 from mtfed.tasks.metrics import Values
 from mtfed.tasks.statistics import TaskStatistics
@@ -34,46 +34,35 @@ _SHARED_NOISE_FACTOR = 2
 
 
 def add_validation_statistics(context: RoundContext) -> None:
-    """Report on the base version, in each task's validation scope."""
-    tasks, key = context.statistics, context.key
-    unreportable_tasks = find_unreportable_tasks(context.dataset.training, context.directive.tasks)
+    """Report on the base version's own model, for each task whose scope is `report`."""
+    directive, training = context.directive, context.dataset.training
+    tasks = {
+        name: terms
+        for name, terms in context.statistics.items()
+        if directive.validation_scopes.get(name, "report") == "report"
+    }
+    unreportable_tasks = find_unreportable_tasks(training, {name: directive.tasks[name] for name in tasks})
     reports = validate_model(
         context.encoder,
-        context.inputs.base,
-        {name: context.directive.tasks[name] for name in tasks if name not in unreportable_tasks},
+        context.inputs.served,
+        {name: directive.tasks[name] for name in tasks if name not in unreportable_tasks},
         context.dataset.validation,
         secret_seed=context.secret_seed if context.minimum_subject_count else None,
     )
     for name, report in reports.items():
-        if report is None:
-            continue
-        scope = context.directive.validation_scopes.get(name, "report")
-        context.inputs.baselines[name] = add_validation_terms(
-            tasks[name],
-            report,
-            context.inputs.base_model_hash,
-            context.inputs.baselines.get(name),
-            scope=scope,
-        )
-        if scope == "report":
+        if report is not None:
+            add_validation_terms(tasks[name], report)
             sums = tasks[name]["validation"]
             sums["training_subject_count"] = context.sampler.subject_counts[name]
             # The validation subjects alone are too few to show a long tail under the noise.
-            sums["clipped_subject_sum"] += count_clipped_subjects(
-                context.dataset.training, name, context.directive.tasks[name]
-            )
-    if context.minimum_subject_count and context.directive.shares_validation_noise:
+            sums["clipped_subject_sum"] += count_clipped_subjects(training, name, directive.tasks[name])
+    if context.minimum_subject_count and directive.shares_validation_noise:
         for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
-            scope = context.directive.validation_scopes.get(name, "report")
-            site_count = context.directive.noise_site_counts[name]
+            site_count = directive.noise_site_counts[name]
             noise_key = context.inputs.derive_noise_key(
-                derive_key(key, "validation", name),
-                terms["validation"].tobytes(),
-                encode([scope, site_count]),
+                derive_key(context.key, "validation", name), terms["validation"].tobytes(), encode(site_count)
             )
-            add_shared_noise(
-                terms, context.directive.tasks[name], scope, key=noise_key, site_count=site_count
-            )
+            add_shared_noise(terms, directive.tasks[name], key=noise_key, site_count=site_count)
 
 
 def validate_model(
@@ -168,42 +157,20 @@ def create_validation_report(
     return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
 
 
-def add_validation_terms(
-    terms: TaskStatistics,
-    report: ValidationReport,
-    model_hash: str,
-    baseline: Baseline | None,
-    *,
-    scope: ValidationScope = "report",
-) -> Baseline:
-    """Put the part `scope` of `report` into a task's `terms`, and return the baseline of `model_hash`."""
-    mean_loss, sums = report.loss_sum / report.subject_count, terms["validation"]
-    if baseline is None or baseline.model_hash != model_hash:
-        baseline = Baseline(model_hash=model_hash, mean_loss=mean_loss)
-    if scope == "change_flag":
-        sums["changed_site_count"] = mean_loss != baseline.mean_loss
-    elif scope == "loss_change":
-        sums["loss_change"] = (mean_loss - baseline.mean_loss) * report.subject_count
-        sums["loss_change_variance"] = report.is_perturbed
-    else:
-        for name in (*SUM_NAMES, "subject_count"):
-            sums[name] = getattr(report, name)
-        sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
-        sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
-    return baseline
+def add_validation_terms(terms: TaskStatistics, report: ValidationReport) -> None:
+    sums = terms["validation"]
+    for name in (*SUM_NAMES, "subject_count"):
+        sums[name] = getattr(report, name)
+    sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
+    sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
 
 
-def add_shared_noise(
-    terms: TaskStatistics, task: TaskSettings, scope: ValidationScope, *, key: bytes, site_count: int
-) -> None:
+def add_shared_noise(terms: TaskStatistics, task: TaskSettings, *, key: bytes, site_count: int) -> None:
     """Add a site's share of the round's noise, so that the sum of `site_count` sites has all of it.
 
     `key` must be new in each round. The other sites' shares then stay in the difference of two sums.
     """
     sums, factor = terms["validation"], _SHARED_NOISE_FACTOR / math.sqrt(site_count)
     scales = {name: factor * scale for name, scale in create_task_type(task).validation_noise_scales.items()}
-    if scope != "report":
-        scales = {"loss_change": scales["loss_sum"] * (scope == "loss_change")}
-        sums["loss_change_variance"] += scales["loss_change"] ** 2
     for (name, scale), value in zip(scales.items(), draw_normal_vector(key, len(scales)), strict=True):
         sums[name] += scale * value

@@ -119,7 +119,7 @@ class Participation:
         layout = self._store.definition.apply_specification(loaded.model.specification).layout
         update_size = get_update_size(UpdateCodec.from_assignment(layout, assignment), assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
-        baselines = stored.select_baselines(assignment.base_model_hash)
+        baselines = dict(stored.tasks)
         if await self._needs_new_release(assignment):
             # Reused sums would claim the same total again, which the copy holds even after it has stopped.
             directive = replace(assignment.directive, is_last_round_unread=False)
@@ -145,8 +145,8 @@ class Participation:
             with translate_errors(DeclineReason.TRAINING_ERROR):
                 pending = self._store_update(assignment, trainer, result)
                 # After the update, so that a round which a crash repeats gives the same bytes.
-                if not assignment.code and baselines != stored.select_baselines(assignment.base_model_hash):
-                    self._state.write_file(self._state.baselines_path, stored.add_baselines(baselines))
+                if baselines != stored.tasks:
+                    self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
                 return pending
 
         self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")

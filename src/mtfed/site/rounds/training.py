@@ -35,6 +35,7 @@ from mtfed.site.privacy_ledger import (
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
+from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.tasks.statistics import Doubles
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
@@ -271,7 +272,8 @@ class SiteTrainer:
             target_seconds = assignment.target_seconds - _TRANSFER_FACTOR * upload_seconds
         inputs = LocalRound(
             round_number=assignment.round_number,
-            base=base,
+            base=base.trained,
+            incumbent=base if base.challenger else None,
             base_model_hash=assignment.base_model_hash,
             has_paired_noise=has_paired_noise,
             subspace=assignment.code.subspace if assignment.code else None,
@@ -284,7 +286,7 @@ class SiteTrainer:
                     assignment.directive
                 ),
             ),
-            anchors=anchors,
+            anchors=select_anchor_models(anchors, base),
             noise_limit=compute_delta_limit(assignment),
             target_time=time.monotonic() + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,

@@ -1,0 +1,212 @@
+"""The first and the last round of a challenger. See journal/challenger-cycles.md."""
+
+import math
+from collections.abc import Mapping
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from mtfed.codec import hash_head
+from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
+from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.learner import PlanningContext, SealedRound, Step
+from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
+from mtfed.learning.training_phase import create_frozen_directive
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
+from mtfed.protocol.learning import CycleReason, TrainingDirective
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.validation import PairedGain
+from mtfed.tasks.comparison import FIELD_NAME, TERM_WEIGHTS, compute_difference_bound, estimate_gain
+
+QUORUM_TIMEOUT_ROUND_COUNT = 12
+"""A promotion waits this long for the heads' quorums. A head that is absent as long prevents a restart."""
+
+_TASK_REASONS = (CycleReason.NEW_TASK, CycleReason.RETURN)
+"""Such a cycle is not repeated at once if only the tasks that started it are incomplete."""
+_GAIN_DEVIATION = 0.05
+"""The prior standard deviation of a task's gain. It is also the prior mean if the task's data has changed."""
+_NEW_HEAD_GAIN = 0.2
+"""The gain of a task for which only the challenger has a head."""
+_TOLERATED_LOSS = 0.02
+_LOSS_FACTOR = 5
+"""A task's loss beyond `_TOLERATED_LOSS` counts this many times, so that no task pays for the others."""
+
+
+def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
+    """Return the state of the round that starts `cycle`. It replaces any challenger of `state`."""
+    state = restore_incumbent(state)
+    incumbent = Incumbent(
+        tasks=state.tasks,
+        affinity=state.affinity,
+        embedding_norm=state.embedding_norm,
+        outdated_tasks=state.cycle.outdated_tasks if state.cycle else (),
+    )
+    if cycle.is_restart:
+        state = replace(state, tasks={}, affinity={}, embedding_norm=UNSET, expected_rms=UNSET)
+    if cycle.forgetting_count != state.forgotten_count:  # Nothing that a sum has affected is kept.
+        state = LearnerState(
+            forgotten_count=state.forgotten_count,
+            first_influence_version=state.first_influence_version,
+            validations=state.validations,
+            removed_heads=state.removed_heads,
+        )
+    cycle = replace(cycle, base_version=cycle.base_version + 1, phase=StartPhase.name)
+    return replace(state, cycle=cycle, incumbent=incumbent)
+
+
+def restore_incumbent(state: LearnerState) -> LearnerState:
+    """Return `state` without its challenger, if it has one."""
+    if (incumbent := state.incumbent) is None or state.cycle is None:
+        return state
+    return replace(
+        state,
+        cycle=replace(state.cycle, outdated_tasks=incumbent.outdated_tasks),
+        incumbent=None,
+        tasks=incumbent.tasks,
+        affinity=incumbent.affinity,
+        embedding_norm=incumbent.embedding_norm,
+        expected_rms=UNSET,
+    )
+
+
+def needs_initial_encoder(definition: Definition, plan: RoundPlan) -> bool:
+    """Return whether the round starts a challenger from initial weights that no seed determines."""
+    cycle = get_directive(plan).cycle
+    has_seeded_weights = definition.encoder in BUILTIN_ENCODERS and not definition.is_pretrained
+    return cycle.phase == StartPhase.name and cycle.is_restart and not has_seeded_weights
+
+
+def prefers_challenger(
+    gains: Mapping[str, PairedGain], *, changed_tasks: tuple[str, ...], new_task_count: int
+) -> bool:
+    """Return whether the posterior means of the tasks' gains add up to at least 0."""
+    scores = [_NEW_HEAD_GAIN] * new_task_count
+    for task, gain in gains.items():
+        prior_mean, ratio = _GAIN_DEVIATION * (task in changed_tasks), gain.standard_error / _GAIN_DEVIATION
+        mean = prior_mean + (gain.value - prior_mean) / (1 + ratio * ratio)
+        scores.append(mean + (_LOSS_FACTOR - 1) * min(mean + _TOLERATED_LOSS, 0))
+    return math.fsum(scores) >= 0
+
+
+class StartPhase:
+    """One round, whose step creates the challenger."""
+
+    name = "start"
+
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
+        assert state.cycle is not None
+        is_due = context.base.version < state.cycle.base_version
+        return create_frozen_directive(state, context) if is_due else None
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+        return directive
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
+        header, values = ChallengerStep(action="copy"), None
+        if needs_initial_encoder(sealed.definition, sealed.plan):
+            header, values = ChallengerStep(action="values"), sealed.initial_encoder
+            assert values is not None, f"round {sealed.plan.round_number} needs an initial_encoder"
+        elif get_directive(sealed.plan).cycle.is_restart:
+            header = ChallengerStep(action="seed", seed=sealed.definition.seed)
+        return Step(data=encode_challenger_step(header, values)), state
+
+
+class ComparisonPhase:
+    """Scores both models on the validation subjects, once for each task, and then keeps one of them."""
+
+    name = "comparison"
+
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
+        if state.incumbent is None or state.cycle is None:
+            return None
+        tasks = [
+            task
+            for task, head in context.base.heads.items()
+            if head.changed_version and state.has_head(task) and task in context.settings.tasks
+        ]
+        fields = {task: {FIELD_NAME: len(TERM_WEIGHTS)} for task in tasks if task not in state.cycle.gains}
+        return replace(create_frozen_directive(state, context), extra_fields=fields)
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+        state, tasks = get_state(plan), directive.extra_fields
+        return replace(
+            directive,
+            task_states={task: state.get_task(task) for task in tasks},
+            comparison_bounds={
+                task: compute_difference_bound(plan.settings.tasks[task], _get_squared_error(state, task))
+                for task in tasks
+            },
+        )
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
+        cycle = get_directive(sealed.plan).cycle
+        cycle = replace(
+            cycle,
+            gains=cycle.gains | _estimate_gains(state, sealed),
+            comparison_round_count=cycle.comparison_round_count + 1,
+        )
+        layout, challenger, incumbent = sealed.definition.layout, sealed.parent, sealed.incumbent
+        assert incumbent is not None
+        changed_tasks = {
+            task
+            for task in sealed.plan.settings.tasks
+            if hash_head(layout, challenger, task) != hash_head(layout, incumbent, task)
+            or (task in challenger.heads) != (task in incumbent.heads)
+        }
+        absent_tasks = changed_tasks.intersection(challenger.heads).difference(sealed.sums.tasks)
+        is_forgetting = cycle.forgetting_count != state.forgotten_count
+        is_complete = is_forgetting or changed_tasks.issubset(challenger.heads)
+        if is_complete and absent_tasks and cycle.comparison_round_count < QUORUM_TIMEOUT_ROUND_COUNT:
+            return Step(), replace(state, cycle=cycle)
+        if not is_forgetting and (absent_tasks or not is_complete):
+            missing_tasks = absent_tasks | changed_tasks.difference(challenger.heads)
+            is_provisional = cycle.reason not in _TASK_REASONS or not missing_tasks.issuperset(
+                cycle.changed_tasks
+            )
+            state = replace(state, incomplete_count=state.incomplete_count + 1)
+            return _discard_challenger(state, replace(cycle, is_provisional=is_provisional), "incomplete")
+        state = replace(state, incomplete_count=0)
+        if not is_forgetting and not prefers_challenger(
+            cycle.gains,
+            changed_tasks=cycle.changed_tasks,
+            new_task_count=len(changed_tasks.difference(incumbent.heads)),
+        ):
+            return _discard_challenger(state, cycle, "discarded")
+        step = Step(
+            data=encode_challenger_step(
+                ChallengerStep(action="promote", removed_tasks=tuple(sorted(absent_tasks)))
+            ),
+            changed_heads=dict.fromkeys(changed_tasks.intersection(challenger.heads) - absent_tasks, ()),
+            is_forgetting=is_forgetting,
+        )
+        return step, replace(
+            state,
+            cycle=replace(cycle, outcome="promoted"),
+            incumbent=None,
+            tasks={task: record for task, record in state.tasks.items() if task not in absent_tasks},
+            forgotten_count=cycle.forgetting_count,
+            first_influence_version=cycle.base_version if is_forgetting else state.first_influence_version,
+        )
+
+
+def _discard_challenger(state: LearnerState, cycle: Cycle, outcome: Outcome) -> tuple[Step, LearnerState]:
+    step = Step(data=encode_challenger_step(ChallengerStep(action="discard")))
+    return step, restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome)))
+
+
+def _estimate_gains(state: LearnerState, sealed: SealedRound) -> dict[str, PairedGain]:
+    plan = sealed.plan
+    return {
+        task: estimate_gain(
+            plan.settings.tasks[task],
+            sealed.sums.tasks[task],
+            squared_error=_get_squared_error(state, task),
+            noise_ratio=len(sealed.task_sites[task]) / plan.noise_site_counts[task],
+        )
+        for task in get_directive(plan).extra_fields.keys() & sealed.sums.tasks.keys()
+    }
+
+
+def _get_squared_error(state: LearnerState, task: str) -> float:
+    """Return the larger one of the two models' training errors, which is nearer to a held-out error."""
+    return max(state.get_record(task).squared_error or 0, state.get_served_record(task).squared_error or 0)

@@ -1,0 +1,96 @@
+"""Whether a site's training data was revised since a cycle started. See journal/challenger-cycles.md.
+
+New subjects and later rows are no revision: the coordinator sees their growth in the counts. The baselines
+stay at the site.
+"""
+
+import zlib
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from mtfed.data.dataset import Dataset
+from mtfed.model.training.local_round import RoundContext
+from mtfed.protocol.validation import Baseline
+
+_REVISED_FRACTION = 0.05
+"""Of the subjects for their removal or their features, and of the variance for their labels."""
+_LABEL_SUBJECT_COUNT = 4096
+_FEATURE_SUBJECT_COUNT = 256
+_FEATURE_BATCH_SIZE = 32
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_SUBJECT_DTYPE = np.dtype(
+    [("subject_id", "<i8"), ("last_time", "<M8[us]"), ("mean_label", "<f4"), ("feature_hash", "<u4")]
+)
+"""The mean label is over the rows up to `last_time`, and the features are those at that time."""
+
+Subjects = NDArray[np.void]
+
+
+def add_revision_flags(context: RoundContext) -> None:
+    """Take each task's baseline in the site's first round of a cycle, and compare with it afterwards."""
+    baselines, dataset = context.inputs.baselines, context.dataset.training
+    version = context.directive.cycle_version
+    for task in dataset.labels:
+        if task not in baselines or baselines[task].version != version:
+            baselines[task] = _replace_baseline(dataset, task, version, baselines.get(task))
+    for task, statistics in context.statistics.items() if context.directive.checks_revisions else ():
+        if baselines[task].is_revised or _is_revised(dataset, task, baselines[task]):
+            statistics["validation"]["revised_subject_count"] = context.sampler.subject_counts[task]
+
+
+def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Baseline | None) -> Baseline:
+    baseline = Baseline(version=version, subjects=_sample_subjects(dataset, task).tobytes())
+    if previous is None:
+        return baseline
+    is_revised = previous.is_revised or _is_revised(dataset, task, previous)
+    if version < previous.version:  # A restore has brought back an earlier cycle.
+        return replace(baseline, is_revised=is_revised or version < previous.revision_version)
+    return replace(baseline, revision_version=version if is_revised else previous.revision_version)
+
+
+def _sample_subjects(dataset: Dataset, task: str) -> Subjects:
+    rows = np.flatnonzero(~np.isnan(dataset.labels[task]))
+    rows = rows[np.argsort(dataset.prediction_times[rows], kind="stable")[::-1]]
+    subject_ids, indexes = np.unique(dataset.subject_ids[rows], return_index=True)
+    selected = np.argsort(subject_ids.astype(np.uint64) * _HASH_MULTIPLIER)[:_LABEL_SUBJECT_COUNT]
+    subjects = np.zeros(len(selected), _SUBJECT_DTYPE)
+    subjects["subject_id"] = subject_ids[selected]
+    subjects["last_time"] = dataset.prediction_times[rows[indexes[selected]]]
+    return _describe_subjects(dataset, task, subjects)
+
+
+def _describe_subjects(dataset: Dataset, task: str, sample: Subjects) -> Subjects:
+    """Return `sample` with its values in `dataset`. A subject without a row has the label NaN."""
+    subjects, order = sample.copy(), np.argsort(sample["subject_id"])
+    rows = np.flatnonzero(
+        ~np.isnan(dataset.labels[task]) & np.isin(dataset.subject_ids, sample["subject_id"])
+    )
+    indexes = order[sample["subject_id"][order].searchsorted(dataset.subject_ids[rows])]
+    is_known = dataset.prediction_times[rows] <= sample["last_time"][indexes]
+    rows, indexes = rows[is_known], indexes[is_known]
+    label_sums = np.bincount(indexes, dataset.labels[task][rows], len(sample))
+    with np.errstate(invalid="ignore"):
+        subjects["mean_label"] = label_sums / np.bincount(indexes, minlength=len(sample))
+    is_last = dataset.prediction_times[rows] == sample["last_time"][indexes]
+    hashed = np.flatnonzero(is_last & (indexes < _FEATURE_SUBJECT_COUNT))
+    subjects["feature_hash"] = 0
+    for start in range(0, len(hashed), _FEATURE_BATCH_SIZE):
+        batch = hashed[start : start + _FEATURE_BATCH_SIZE]
+        hashes = [zlib.crc32(row.tobytes()) for row in dataset.features[rows[batch]]]
+        np.bitwise_xor.at(subjects["feature_hash"], indexes[batch], np.array(hashes, np.uint32))
+    return subjects
+
+
+def _is_revised(dataset: Dataset, task: str, baseline: Baseline) -> bool:
+    former = np.frombuffer(baseline.subjects, _SUBJECT_DTYPE)
+    if not len(former):
+        return False
+    current = _describe_subjects(dataset, task, former)
+    has_other_features = (current["feature_hash"] != former["feature_hash"])[:_FEATURE_SUBJECT_COUNT]
+    changes = current["mean_label"].astype(np.float64) - former["mean_label"]
+    return bool(
+        has_other_features.mean() > _REVISED_FRACTION
+        or np.nan_to_num(changes * changes).mean() > _REVISED_FRACTION * former["mean_label"].var(dtype=float)
+    )
