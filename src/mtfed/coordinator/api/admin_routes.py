@@ -59,7 +59,7 @@ class AdminRoutes:
                 lambda _, request: self._migrator.schedule_migration(request),
                 maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
             ),
-            create_route(commands.GET_POSITION, lambda _: self._commands.fetch_position()),
+            create_route(commands.GET_POSITION, self._get_position),
             web.post(commands.CANCEL_COMMAND.path, self._cancel_command),
             create_route(admin_api.GET_STATUS, self._get_status),
             create_route(admin_api.LIST_ROUNDS, self._list_rounds),
@@ -93,6 +93,9 @@ class AdminRoutes:
             return serving.create_response(response)
 
         return web.post(endpoint.path, handle_request)
+
+    async def _get_position(self, _: Empty) -> commands.LogPosition:
+        return self._commands.get_position()
 
     async def _cancel_command(self, request: web.Request) -> web.Response:
         header = await serving.read_request(request, commands.CANCEL_COMMAND, authorize=self._authorize)

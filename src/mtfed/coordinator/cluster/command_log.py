@@ -41,16 +41,18 @@ class _Proposal(NamedTuple):
 
 
 class CommandLog:
-    """Has one transaction in flight. The invitations that arrive meanwhile share the next one."""
+    """Has one transaction in flight. The invitations that arrive meanwhile share the next one.
+
+    Its callers have synchronized the view since their request arrived, to check its token.
+    """
 
     def __init__(self, view: ClusterView) -> None:
         self._view = view
         self._queue: list[_Proposal] = []
         self._committer: asyncio.Task[None] | None = None
 
-    async def fetch_position(self) -> LogPosition:
-        await self._view.synchronize_revision()
-        return self._get_position()
+    def get_position(self) -> LogPosition:
+        return LogPosition(epoch=self._view.federation.epoch, revision=self._view.revision)
 
     async def execute_command(
         self,
@@ -67,7 +69,6 @@ class CommandLog:
         """
         view, position = self._view, header.position
         ordering_keys = [BARRIER_KEY, *(INVITATION_PREFIX + site_id for site_id in site_ids)]
-        await view.synchronize_revision()
         while True:
             authorize()
             conditions = view.get_conditions(*ordering_keys)
@@ -89,13 +90,10 @@ class CommandLog:
 
         return await self.execute_command(header, create_barrier, authorize=authorize)
 
-    def _get_position(self) -> LogPosition:
-        return LogPosition(epoch=self._view.federation.epoch, revision=self._view.revision)
-
     def _create_response(self, result: CommandResult | None) -> CommandResponse:
         if result is not None:
             result = replace(result, last_round_number=self._view.round.round_number)
-        return CommandResponse(result=result, position=self._get_position())
+        return CommandResponse(result=result, position=self.get_position())
 
     async def _read_result(self, command_id: str) -> CommandResult | None:
         entries = (await self._view.store.get_range(records.get_command_key(command_id))).entries
