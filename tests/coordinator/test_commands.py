@@ -18,13 +18,18 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.invitations import assign_paths, write_invitations
 from mtfed.admin.revocations import list_valid_invitations
+from mtfed.coordinator.cluster import changes
+from mtfed.coordinator.cluster.command_log import MAXIMUM_SITE_COUNT, CommandLog
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import admin_api, commands, listings
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty
 from mtfed.protocol.errors import RequestError, UnavailableError
 from mtfed.protocol.site_api import Invitation
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.commands.enrollment import enroll_site
-from mtfed.storage.records import LEADER_KEY
+from mtfed.storage import sqlite
+from mtfed.storage.records import LEADER_KEY, SITE_PREFIX, SiteRecord
 from mtfed.storage.seed import get_sites
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
@@ -201,6 +206,30 @@ async def test_the_directory_records_the_last_of_concurrent_invitations_of_each_
     assert {item.site_id: item.token_hash for item in records} == await get_token_hashes(cluster.admin)
     assert sum(1 + len(item.earlier_token_hashes) for item in records) == 12 * 12
     assert len(list(directory.invitation_directory.iterdir())) == len(site_ids)
+
+
+@pytest.mark.parametrize(("site_count", "added_count"), [(0, 2), (MAXIMUM_SITE_COUNT - 1, 1)])
+async def test_two_replicas_invite_independently_up_to_the_site_limit(start_cluster, site_count, added_count):
+    replica = (await start_cluster()).replicas["replica-1"]
+    await replica.kill()
+
+    async def invite_site(view, site_id):
+        log, request = CommandLog(view), admin_api.InviteRequest(token_hashes={site_id: None})
+        header = commands.CommandHeader(position=log.get_position(), command_id=32 * site_id)
+        await log.execute_command(header, lambda: changes.invite_sites(view, request), authorize=lambda: None)
+
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        puts = {f"{SITE_PREFIX}{index}": encode(SiteRecord()) for index in range(site_count)}
+        await store.commit_transaction(conditions={}, puts=puts)
+        views = [ClusterView(timeout_seconds=30, minimum_extension_seconds=0) for _ in range(2)]
+        await asyncio.gather(*(view.attach_store(store) for view in views))
+        watches = [asyncio.create_task(view.follow_changes()) for view in views]
+        errors = await asyncio.gather(*map(invite_site, views, "ab"), return_exceptions=True)
+        await cancel_tasks(watches)
+        assert len((await store.get_range(SITE_PREFIX)).entries) == site_count + added_count
+    assert [str(error) for error in errors if error] == ["a federation has at most 8000 sites"] * bool(
+        site_count
+    )
 
 
 COMMANDS = {

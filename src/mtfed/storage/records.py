@@ -25,7 +25,7 @@ from mtfed.protocol.base import (
     hash_bytes,
 )
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.commands import CommandId, CommandResult
+from mtfed.protocol.commands import CommandId, CommandResult, LogPosition
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.masking import NoiseScope
@@ -43,12 +43,12 @@ TAGS_KEY = "live/tags"
 """It holds `mtfed.protocol.listings.Tags`, and is absent until the first version is tagged."""
 TRUST_KEY = "live/trust"
 """The `TrustChain`. It is absent until the first rotation."""
-COMMAND_COUNT_KEY = "live/command-count"
-"""The length of the log of administrative commands. It is absent until the epoch's first command."""
+LAST_COMMAND_KEY = "live/last-command"
+"""Every administrative command writes it. Its value is empty, like the next two: only the revision counts."""
 BARRIER_KEY = "live/command-barrier"
-"""The index of the last command that is no invitation. Only the key's revision is read."""
+"""Every command that is no invitation writes it."""
 INVITATION_PREFIX = "live/command-invitations/"
-"""Likewise, that of each site's last invitation."""
+"""By site. Each invitation of the site writes it."""
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
 """The receipts of the current round, by site. The transaction that finishes the round deletes them."""
@@ -156,7 +156,8 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
 class CommandRecord(Struct, frozen=True, kw_only=True):
     """It commits in the transaction of its command's change."""
 
-    index: Count
+    position: LogPosition
+    """That from which the change was computed. It orders any two commands that conflict."""
     result: CommandResult
 
 

@@ -14,11 +14,14 @@ from mtfed.protocol.commands import CommandHeader, CommandResponse, CommandResul
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage import records
-from mtfed.storage.records import BARRIER_KEY, COMMAND_COUNT_KEY, INVITATION_PREFIX, TRUST_KEY, CommandRecord
+from mtfed.storage.records import BARRIER_KEY, INVITATION_PREFIX, LAST_COMMAND_KEY, TRUST_KEY, CommandRecord
 
 MAXIMUM_SITE_COUNT = 8000
 """One transaction can change every site's record, and the sum of their terms cannot overflow."""
-_MAXIMUM_GROUP_WRITE_COUNT = 2000
+_GROUP_SITE_COUNT = 400
+"""A group that has this many sites takes no further request."""
+_UNSEEN_SITE_COUNT = 2500
+"""Those of the groups that five replicas can have in flight. Nearer the limit, groups commit in turn."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -116,7 +119,7 @@ class CommandLog:
                 for future in (item.is_committed for item in group if not item.is_committed.done()):
                     future.set_exception(error)
                 return
-            if not is_committed:  # Another replica has extended the log, or a condition has failed.
+            if not is_committed:  # The view now shows whose condition has failed.
                 self._queue[:0] = group
                 continue
             for future in (item.is_committed for item in group if not item.is_committed.done()):
@@ -126,7 +129,7 @@ class CommandLog:
         """Dequeue one barrier, or invitations of distinct sites. Fail the proposals that cannot commit."""
         view, group, keys = self._view, list[_Proposal](), set[str]()
         site_count = len(view.sites)
-        while self._queue and len(keys) < _MAXIMUM_GROUP_WRITE_COUNT:
+        while self._queue and len(keys) < _GROUP_SITE_COUNT:
             _, change, is_committed = self._queue[0]
             if group and not (change.invited_sites and keys.isdisjoint(change.puts)):
                 break
@@ -148,14 +151,16 @@ class CommandLog:
         return group
 
     async def _commit_group(self, group: Sequence[_Proposal]) -> bool:
-        view = self._view
-        conditions = view.get_conditions(COMMAND_COUNT_KEY)
-        puts = {COMMAND_COUNT_KEY: encode(view.command_count + len(group))}
-        for index, (command_id, change, _) in enumerate(group, view.command_count):
+        view, position = self._view, self.get_position()
+        is_near_limit = len(view.sites) > MAXIMUM_SITE_COUNT - _UNSEEN_SITE_COUNT
+        conditions, puts = dict[str, int](), {LAST_COMMAND_KEY: b""}
+        for command_id, change, _ in group:
             ordering_keys = [INVITATION_PREFIX + site_id for site_id in change.invited_sites] or [BARRIER_KEY]
-            puts |= {**change.puts, **dict.fromkeys(ordering_keys, encode(index))}
+            puts |= {**change.puts, **dict.fromkeys(ordering_keys, b"")}
             conditions |= change.conditions
+            if change.invited_sites and is_near_limit:
+                conditions |= view.get_conditions(LAST_COMMAND_KEY)
             if change.result is not None:
-                record = CommandRecord(index=index, result=change.result)
+                record = CommandRecord(position=position, result=change.result)
                 puts[records.get_command_key(command_id)] = encode(record)
         return await view.commit_transaction(conditions=conditions, puts=puts)

@@ -75,7 +75,6 @@ class ClusterView:
         self.answers: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
-        self.command_count = 0
         self.trust = TrustChain()
         self.round_changed = Signal()
         """Notified when the round, the settings or the tags change."""
@@ -301,8 +300,6 @@ class ClusterView:
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)
                 self.round_changed.notify_waiters()
-            case records.COMMAND_COUNT_KEY:
-                self.command_count = decode(value, int)
             case records.TRUST_KEY:
                 self.trust = decode(value, TrustChain)
             case records.ROUND_KEY:

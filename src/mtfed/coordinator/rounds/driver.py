@@ -40,7 +40,7 @@ from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import list_withheld_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.records import COMMAND_COUNT_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
+from mtfed.storage.records import LAST_COMMAND_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
 _TICK_SECONDS = 0.2
 _IDLE_SECONDS = 5.0
@@ -140,7 +140,7 @@ class RoundDriver:
                 await self._migrator.commit_migration()
             case RoundState.FINISHED:
                 await self._open_round(
-                    record, conditions | self._view.get_conditions(SETTINGS_KEY, COMMAND_COUNT_KEY)
+                    record, conditions | self._view.get_conditions(SETTINGS_KEY, LAST_COMMAND_KEY)
                 )
             case RoundState.OPEN:
                 self._monitor.require_majority()
