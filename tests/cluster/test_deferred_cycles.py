@@ -62,11 +62,12 @@ async def test_a_site_that_is_down_for_just_the_training_rounds_starts_another_c
 
     await site.kill()
     while not (await run_rounds(1, encoder_quorum=2)).has_ended:
-        cycle_length = version
+        pass
     await restart_site()
     await site.kill()
-    cycle = await run_rounds(cycle_length, encoder_quorum=2)
-    assert cycle.reason is CycleReason.RETURN and not cycle.has_ended
+    while not (cycle := await run_rounds(1, encoder_quorum=2)).outcome:
+        pass
+    assert (cycle.reason, cycle.outcome, cycle.has_ended) == (CycleReason.RETURN, "incomplete", False)
     await restart_site()
     cycle = await run_rounds(1, encoder_quorum=3)
     assert (cycle.reason, cycle.base_version) == (CycleReason.RETURN, version)
