@@ -25,7 +25,7 @@ from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 
-_MAXIMUM_ROUND_COUNT = 80
+_MAXIMUM_ROUND_COUNT = 120
 _IDLE_ROUND_COUNT = 4
 """A run ends after this many consecutive rounds outside a cycle, in which a change could have started one."""
 
@@ -38,6 +38,8 @@ class Case:
     task: str | None = None
     site_id: str | None = None
     is_converged: bool = False
+    is_control: bool = False
+    """Whether the site lacks the task's labels, in place of inverting them."""
 
 
 @functools.lru_cache(maxsize=1)
@@ -86,10 +88,19 @@ def run_case(case: Case) -> dict[str, object]:
             if idle_count == _IDLE_ROUND_COUNT:
                 return
 
+    if case.is_control:
+        site = cohort.sites[case.site_id]
+        parts = [
+            dataclasses.replace(
+                part, labels={name: labels for name, labels in part.labels.items() if name != case.task}
+            )
+            for part in (site.training, site.validation)
+        ]
+        federation.set_dataset(case.site_id, SiteDataset(*parts))
     if case.is_converged:
         run_until_idle()
     first_version = federation.manifest.version + 1
-    if case.task and case.site_id:
+    if case.task and case.site_id and not case.is_control:
         is_binary = cohort.settings.tasks[case.task].type == "binary"
         federation.set_dataset(
             case.site_id, invert_labels(cohort.sites[case.site_id], case.task, is_binary=is_binary)
@@ -130,6 +141,9 @@ def main() -> None:
     parser.add_argument("--tasks", nargs="+", default=[], help="default: all")
     parser.add_argument("--ranks", nargs="*", choices=["largest", "median"], default=["largest", "median"])
     parser.add_argument("--converged", action="store_true")
+    parser.add_argument(
+        "--control", action="store_true", help="remove the labels, to show what they are worth"
+    )
     parser.add_argument("--epsilon", type=float, help="every site's privacy budget, for 30 updates")
     parser.add_argument("--worker-count", type=int, default=4)
     arguments = parser.parse_args()
@@ -139,7 +153,11 @@ def main() -> None:
             Case(path, seed, arguments.epsilon) for path in arguments.cohorts for seed in arguments.seeds
         ):
             for case, share in [(clean, 0.0), *list_inversions(clean, arguments.tasks, arguments.ranks)]:
-                case = dataclasses.replace(case, is_converged=arguments.converged and case is not clean)
+                case = dataclasses.replace(
+                    case,
+                    is_converged=arguments.converged and case is not clean,
+                    is_control=arguments.control and case is not clean,
+                )
                 runs.append((case, share, pool.submit(run_case, case)))
         clean_scores: dict[str, float] = {}
         for case, share, future in runs:

@@ -55,11 +55,26 @@ def test_inverted_labels_from_the_first_round_cost_little_and_change_no_quorum(s
     )
     assert finish_cycle(correct) == set()
     assert finish_cycle(faulty) == {(FAULTY_ID, "common"), (FAULTY_ID, "days")}
+    assert finish_cycle(faulty) == {(FAULTY_ID, "common"), (FAULTY_ID, "days")}
+    assert faulty.state.cycle.is_restart and faulty.state.cycle.changed_tasks == ("common", "days")
     assert np.all((score_model(faulty) > score_model(correct) - 0.02)[[0, 2, 3]])
     heads = faulty.manifest.heads
     assert FAULTY_ID in heads["hourly"].site_weights.keys() - heads["common"].site_weights.keys()
     assert heads["common"].quorum == 5 and not heads["common"].is_stale
     assert faulty.run_round(absent_sites={"site-1", "site-2"}).heads["common"].is_stale
+
+
+def test_a_wrong_export_leaves_a_converged_model_unchanged(sites, tmp_path):
+    federation = create_federation(tmp_path, sites, tasks={task: TASKS[task] for task in ("common", "days")})
+    finish_cycle(federation)
+    run_rounds(federation, 3)
+    model_hash = federation.manifest.model_hash
+    federation.set_dataset(FAULTY_ID, invert_task(sites[FAULTY_ID], "days"))
+    assert run_rounds(federation, 3) == {(FAULTY_ID, "days")}
+    federation.set_dataset(FAULTY_ID, sites[FAULTY_ID])
+    assert run_rounds(federation, 3) == set()
+    assert FAULTY_ID in federation.manifest.heads["days"].site_weights
+    assert federation.manifest.model_hash == model_hash
 
 
 def test_labels_that_a_majority_changes_become_the_reference(sites, tmp_path):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.protection import LabelCounts, SitePolicy
 from mtfed.learning.directive import Directive, get_directive
+from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
 from mtfed.protocol.label_checks import LabelCheck, LabelReference
 from mtfed.protocol.manifest import Manifest
@@ -25,6 +26,10 @@ from mtfed.tasks.votes import (
 
 _VOTING_AGES = (2, 4, 6, 10)
 """The rounds of a cycle that vote on a changing head. Later, the model has memorized wrong labels too."""
+_FIRST_LATE_AGE = 2
+"""A withholding that a plan sees before this round of a cycle has preceded the site's first update."""
+_VERDICT_DELAY = 3
+"""The most versions from a head's last change until a plan sees the verdicts on it."""
 
 
 class LabelVoting:
@@ -36,10 +41,10 @@ class LabelVoting:
             site_id: counts.keys() & policies.get(site_id, SitePolicy()).withheld_tasks
             for site_id, counts in label_counts.items()
         }
-        withholding_counts = Counter(task for tasks in self._withheld_tasks.values() for task in tasks)
+        self._withholding_counts = Counter(task for tasks in self._withheld_tasks.values() for task in tasks)
         # The median site has changed its labels, so these tasks have no reference until all sites have voted.
         self._overruled_tasks = {
-            task for task, count in withholding_counts.items() if 2 * count >= self._site_counts[task]
+            task for task, count in self._withholding_counts.items() if 2 * count >= self._site_counts[task]
         }
         self._label_counts = label_counts
 
@@ -66,7 +71,29 @@ class LabelVoting:
             checks[task] = LabelCheck(head_version=head_version, collects_votes=is_due, reference=reference)
             if is_due:
                 extra_fields[task] = extra_fields.get(task, {}) | {VOTE_FIELD: VOTE_LENGTH}
-        return replace(directive, label_checks=checks, extra_fields=extra_fields)
+        return replace(
+            directive,
+            state=self._record_withholding(directive, base),
+            label_checks=checks,
+            extra_fields=extra_fields,
+        )
+
+    def _record_withholding(self, directive: Directive, base: Manifest) -> LearnerState:
+        """Have a challenger follow a cycle that has trained on labels which are withheld now."""
+        state, cycle = directive.state, directive.cycle
+        tasks = {
+            task
+            for task, count in self._withholding_counts.items()
+            if count > state.withholding_counts.get(task, 0)
+            and base.version - cycle.base_version >= _FIRST_LATE_AGE
+            and task in base.heads
+            and (not cycle.has_ended or base.version - base.heads[task].changed_version <= _VERDICT_DELAY)
+        }
+        if tasks:
+            cycle = replace(
+                cycle, is_provisional=True, changed_tasks=tuple(sorted(tasks.union(cycle.changed_tasks)))
+            )
+        return replace(state, cycle=cycle, withholding_counts=dict(sorted(self._withholding_counts.items())))
 
 
 def count_label_votes(plan: RoundPlan, sums: RoundSums) -> dict[str, LabelReference]:

@@ -171,6 +171,8 @@ class LearnerState(Struct, frozen=True, kw_only=True):
 
     # `aggregation` writes these.
     label_references: dict[Name, LabelReference] = {}
+    withholding_counts: dict[Name, PositiveCount] = {}
+    """The sites that withheld each task in the last round."""
     removed_heads: dict[Name, Count] = {}
     """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
     expected_rms: tuple[Positive, ...] | UnsetType = UNSET
