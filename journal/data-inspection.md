@@ -70,7 +70,7 @@ sets passed whole and at all 240 sites.
 | | 40% of a family's codes are absent while the site has similar ones, such as `ICD9:4019` for `DIAGNOSIS//ICD//9//4019` |
 | | All of a family's 10 or more codes with values are absent, and the site has 10 others in it |
 | `wrong_unit` | [A code's values have another unit](../docs/data.md#units) |
-| | A code has `yes` and `no` only in `text_value`, and [nothing says how to read them](../docs/import.md#events-that-become-features) |
+| | A code has `yes` and `no` only in `text_value`, and [nothing says how to read them](../docs/data.md#results) |
 | | Half of the common codes that should have values have none |
 | `implausible_time` | 5% of a code's subjects have several different results without a time, or a placeholder date (up to 1904-01-01, 1960-01-01 or 1970-01-01) |
 | | Three subjects share a code's first time, over 5 years before its other events and every prediction time, and it is not their birth |

@@ -4,8 +4,14 @@ from datetime import datetime, timedelta
 
 import numpy as np
 import polars as pl
+from msgspec.structs import replace
 
 from mtfed.data.dataset import load_dataset
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.preparation import prepare_directory
+from mtfed.data.read_policy import UNRESTRICTED
+from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, read_rules, write_rules
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import TaskSettings
 
@@ -58,3 +64,21 @@ def assert_rows_equal(actual, expected):
 
 def load_features(directory, features=FEATURES):
     return load_dataset(directory, features=features, tasks=TASKS).features[:]
+
+
+def read_events(directory, policy=UNRESTRICTED, features=None):
+    """Normalize the events by the stored rules only."""
+    reader = MedsReader(directory, policy)
+    rules = ReadRules(reader.rules, reader.mapping, features)
+    return pl.concat(normalize_events(events, rules) for events in reader.iterate_stored_events())
+
+
+def prepare_rules(directory):
+    prepare_directory(directory, directory / RULES_FILE)
+    return directory
+
+
+def state_rules(directory, **lines):
+    (path := directory / RULES_FILE).parent.mkdir(parents=True, exist_ok=True)
+    write_rules(path, replace(read_rules(path) or DataRules(), stated=StatedRules(**lines)))
+    return directory

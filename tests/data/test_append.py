@@ -1,8 +1,8 @@
 """Adding CSV exports to an existing MEDS directory."""
 
 import contextlib
-import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -14,14 +14,16 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
-from mtfed.data.importing import shards
+from mtfed.data.cohort import CohortReader
 from mtfed.data.importing.importer import import_csv
-from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
+from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.importing.undo import undo_batch
 from mtfed.data.meds.directory import compute_fingerprint
 from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.meds_writer import write_table
-from mtfed.data.rules.local_times import read_zone_record
+from mtfed.data.store import shards
+from mtfed.data.store.batches import ChangeCounts
 from mtfed.protocol.errors import ConfigurationError, DataError, StorageError
 
 HEADER = "subject_id,time,code,numeric_value,unit\n"
@@ -154,11 +156,11 @@ def test_another_tools_directory_keeps_its_columns_zones_and_splits(append_rows,
         (time.replace(hour=9), None),
     ]
     reader = MedsReader(directory)
-    assert (reader.read_events().height, reader.read_labels("death", "binary").height) == (3, 1)
+    assert (reader.count_events(), reader.read_labels("death", "binary").height) == (3, 1)
     assert reader.read_splits().rows() == [(1, "held_out")]
 
 
-def test_the_next_import_completes_a_committed_update(append_rows, directory, monkeypatch):
+def test_the_next_reader_completes_a_committed_update(append_rows, directory, monkeypatch):
     append_rows("1,,K,4", "1,2024-01-01,0")
     replace_path = Path.replace
 
@@ -170,8 +172,7 @@ def test_the_next_import_completes_a_committed_update(append_rows, directory, mo
     with monkeypatch.context() as patch, pytest.raises(StorageError, match=r"injected.* is committed"):
         patch.setattr(Path, "replace", fail_on_labels)
         append_rows("2,,K,5", "2,2024-01-01,1")
-    assert read_labels(directory) == [(1, 0)]
-    append_rows("")
+    compute_fingerprint(directory)
     assert (read_values(directory), read_labels(directory)) == ([(1, 4), (2, 5)], [(1, 0), (2, 1)])
     assert not list(directory.glob(".*"))
 
@@ -191,6 +192,7 @@ def test_an_interrupted_import_leaves_no_staged_rows(append_rows, directory, sig
         process.wait()
     if signal_number == signal.SIGKILL:
         append_rows("")
+        undo_batch(directory)
     assert read_files(directory) == files
 
 
@@ -206,7 +208,9 @@ def test_a_unit_that_the_mapping_lacks_changes_nothing(append_rows, directory, t
     assert read_files(directory) == files
     mapping_path.write_text(mapping_path.read_text() + f"CREA,{unit},{code},\n")
     append_rows(export, mapping_path=mapping_path)
-    assert MedsReader(directory).read_events()["numeric_value"].to_list() == pytest.approx([1, 1.1], abs=0.01)
+    assert CohortReader(directory).read_events()["numeric_value"].to_list() == pytest.approx(
+        [1, 1.1], abs=0.01
+    )
 
 
 @pytest.mark.parametrize("time", ["2024-03-01 06:00", ""])
@@ -277,7 +281,7 @@ def test_an_append_changes_no_stored_date(
     write_stored_table(path, time_type, subject_id=subject_ids, time=[stored_time] * 9, code=["SHOCK"] * 9)
     schema = parquet.read_schema(path)
     append_rows(f"1,{new_time},HR,80\n99,{new_time},HR,80\n99,{new_time.replace(':15', ':16')},K,4")
-    times = MedsReader(directory).read_events().filter(code="SHOCK")["time"]
+    times = CohortReader(directory).read_events().filter(code="SHOCK")["time"]
     end_time = pl.Series([stored_time]).cast(pl.Datetime("us"))[0] + timedelta(days=1, microseconds=-1)
     assert times.to_list() == [end_time] * 9
     new_schema = parquet.read_schema(path)
@@ -294,7 +298,7 @@ def test_nanoseconds_and_an_early_value_column_survive_an_append(append_rows, di
     columns = {"subject_id": [1, 2], "time": [time] * 2, "code": ["K"] * 2, "numerical_value": [4.0, 50.0]}
     write_stored_table(path, pa.timestamp("ns"), **columns)
     append_rows("1,2024-03-01 08:00,K,\n2,2024-03-01 08:00,K,5")
-    assert MedsReader(directory).read_events()["numeric_value"].drop_nulls().to_list() == [4, 5]
+    assert CohortReader(directory).read_events()["numeric_value"].drop_nulls().to_list() == [4, 5]
     assert time in pl.read_parquet(path)["time"].cast(pl.Int64)
 
 
@@ -320,34 +324,30 @@ def test_a_real_result_at_midnight_is_corrected(append_rows, directory):
 
 
 @pytest.mark.parametrize("is_label", [False, True])
-@pytest.mark.parametrize("is_copy", [False, True])
-def test_an_older_export_undoes_no_correction(append_rows, directory, tmp_path, is_label, is_copy):
-    def write_export(name, value, modification_time):
+def test_a_missed_export_is_reported_and_can_be_imported_in_order(append_rows, directory, tmp_path, is_label):
+    def append_export(name, value, modification_time):
         header = "subject_id,prediction_time,label\n" if is_label else HEADER
-        (path := tmp_path / name).write_text(f"{header}1,2024-01-01 08:00,{'' if is_label else 'K,'}{value}")
+        (path := tmp_path / name).write_text(
+            f"{header}1,2024-01-01 08:00,{'' if is_label else 'K,'}{value}\n"
+        )
         os.utime(path, (modification_time, modification_time))
-        return {"event_paths": [] if is_label else [path], "labels": [LabelSource(path, "death")] * is_label}
-
-    def append_export(export):
-        import_csv(**export, output_directory=directory, options=ImportOptions(is_append=True))
+        labels, options = [LabelSource(path, "death")] * is_label, ImportOptions(is_append=True)
+        return import_csv([path] * (not is_label), directory, labels=labels, options=options).warnings
 
     append_rows("1,,AGE,60")
-    if is_copy:
-        append_export(write_export("monday.csv", 0, 1000))
-    append_export(write_export("tuesday.csv", 1, 2000))
-    files, older = read_files(directory), write_export("old.csv", 0, 3000 if is_copy else 1000)
-    with pytest.raises(DataError, match=r"old.csv is older .* line 2 .* delete .*exports.json"):
-        append_export(older)
-    assert read_files(directory) == files
-    (directory / "metadata/exports.json").unlink()
-    append_export(older)
-    assert (1, 0) in (read_labels if is_label else read_values)(directory)
+    assert not append_export("tuesday.csv", 1, 4e9)
+    (warning,) = append_export("monday.csv", 0, 3.9e9)
+    assert re.search(r"monday.csv, line 2 replaces .* older .* mtfed data undo", warning.replace("`", ""))
+    undo_batch(directory)
+    undo_batch(directory)
+    assert not append_export("monday.csv", 0, 3.9e9) + append_export("tuesday.csv", 1, 4e9)
+    assert (1, 1) in (read_labels if is_label else read_values)(directory)
 
 
 def test_offsets_are_not_added_to_times_of_an_unknown_zone(append_rows, directory):
     columns = {"subject_id": [1], "time": [datetime(2024, 1, 1, 8)], "code": ["K"]}
     write_stored_table(directory / "data/0.parquet", pa.timestamp("us"), **columns)
-    with pytest.raises(DataError, match=r"have none.* create metadata/import.json"):
+    with pytest.raises(DataError, match=r"has none.* times_in_utc = true .* metadata/rules.toml"):
         append_rows("1,2024-01-02 09:00+08:00,K,4")
     (directory / "metadata").mkdir()
     (directory / "metadata/import.json").write_text('{"utc_offset_seconds": 28800}')
@@ -399,21 +399,11 @@ def test_a_failed_write_names_the_file_and_changes_nothing(append_rows, director
     assert read_files(directory) == files
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a second result of one time equals a correction"
-)
-def test_a_second_result_of_one_time_in_a_later_export_is_kept(append_rows, directory):
-    for value in (4, 5):
-        append_rows(f"1,2024-01-01 08:00,K,{value}")
-    assert read_values(directory) == [(1, 4), (1, 5)]
-
-
 def test_a_repeated_export_does_not_undo_a_file_of_corrections(append_rows, directory):
     export = "1,2024-01-01 08:00,K,50\n2,2024-01-01 23:00,K,4"
     append_rows(export)
     append_rows("1,2024-01-01 08:00,K,5")
-    with pytest.raises(DataError, match="is older than an export"):
-        append_rows(export)
+    assert "a later import has corrected" in str(append_rows(export).files[-1].diagnostics)
     assert read_values(directory) == [(1, 5), (2, 4)]
 
 
@@ -423,7 +413,7 @@ def test_milliliters_are_not_appended_to_stored_liters(append_rows, directory, t
         append_rows("2,,URINE,500 mL")
     (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,,URINE,1000\nURINE,mL,URINE,1")
     append_rows("2,,URINE,500 mL", mapping_path=tmp_path / "mapping.csv")
-    assert MedsReader(directory).read_events()["numeric_value"].to_list() == [1500, 500]
+    assert CohortReader(directory).read_events()["numeric_value"].to_list() == [1500, 500]
 
 
 def test_a_stored_code_with_a_trailing_space_is_corrected(append_rows, directory):
@@ -484,16 +474,17 @@ def test_an_export_that_ends_within_its_last_column_replaces_nothing(tmp_path, d
 def test_a_corrected_birth_replaces_the_stored_one(append_rows, directory, old_date):
     append_rows(f"1,{old_date},MEDS_BIRTH,\n2,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
     append_rows("1,1959-03-04,MEDS_BIRTH,\n1,2024-01-01 09:00,K,4")
-    births = MedsReader(directory).read_events().filter(code="MEDS_BIRTH")
+    births = CohortReader(directory).read_events().filter(code="MEDS_BIRTH")
     assert births.select("subject_id", pl.col("time").dt.year()).rows() == [(1, 1959), (2, 1995)]
 
 
 def test_an_unknown_or_outdated_birth_replaces_none(append_rows, directory):
     for text in ("1995-03-04", "1959-03-04", "1900-01-01", ""):
         append_rows(f"1,{text},MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
-    assert MedsReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].max() == datetime(1959, 3, 4)
-    with pytest.raises(DataError, match="is older than an export"):
-        append_rows("1,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+    assert CohortReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].max() == datetime(
+        1959, 3, 4
+    )
+    assert append_rows("1,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4").event_changes.added_row_count == 0
 
 
 @pytest.mark.parametrize("has_split_file", [False, True])
@@ -520,7 +511,7 @@ def test_an_appended_mapping_keeps_the_other_stored_lines(append_rows, directory
     append_rows("1,,LAC,1000\n1,,OLD,1\n1,,CREA,5\n1,,HR,80,/min", mapping_path=path)
     path.write_text("local_code,unit,code,factor\nHR,/min,HR,1\nHR,Hz,HR,60\nCREA,,CREATININE,0.2\n")
     summary = append_rows("2,,HR,1.5,Hz", mapping_path=path)
-    events = MedsReader(directory).read_events().select("code", "numeric_value").rows()
+    events = CohortReader(directory).read_events().select("code", "numeric_value").rows()
     assert events == [("LACTATE", 111), ("CREATININE", 1), ("HR", 80), ("HR", 90)]
     assert "from mg/dL" in (directory / "metadata/code_mapping.csv").read_text()
     assert "keeps 2 lines" in summary.warnings[0]
@@ -586,41 +577,30 @@ def test_a_birth_under_a_local_code_is_corrected(append_rows, directory, tmp_pat
     (path := tmp_path / "mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH")
     for text in ("1984-03-05", "05-MAR-24"):
         append_rows(f"1,{text},DOB,\n1,2020-01-01 08:00,K,4", mapping_path=path)
-    assert MedsReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].dt.year().to_list() == [1924]
+    assert CohortReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].dt.year().to_list() == [
+        1924
+    ]
 
 
 @pytest.mark.parametrize("year", [1940, 1998])
 def test_a_birth_on_the_epoch_replaces_none(append_rows, directory, year):
     append_rows(f"1,{year}-03-05,MEDS_BIRTH,")
     append_rows("1,1970-01-01,MEDS_BIRTH,\n2,1970-01-01,MEDS_BIRTH,")
-    assert MedsReader(directory).read_events()["time"].dt.year().to_list() == [year, 1970]
+    assert CohortReader(directory).read_events()["time"].dt.year().to_list() == [year, 1970]
 
 
 def test_an_appended_mapping_keeps_the_line_of_another_letter_case(append_rows, directory, tmp_path):
     for code, name in (("Co", "COBALT"), ("CO", "CARDIAC_OUTPUT")):
         (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{code},{name}\n")
         append_rows(f"{len(name)},,{code},5", mapping_path=path)
-    assert MedsReader(directory).read_events()["code"].to_list() == ["COBALT", "CARDIAC_OUTPUT"]
+    assert CohortReader(directory).read_events()["code"].to_list() == ["COBALT", "CARDIAC_OUTPUT"]
 
 
 def test_an_appended_mapping_corrects_a_line_in_another_letter_case(append_rows, directory, tmp_path):
     for line in ("eye,GCS_EYES", "EYE,GCS_EYE"):
         (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{line}\n")
         append_rows("1,,Eye,4", mapping_path=path)
-    assert MedsReader(directory).read_events()["code"].to_list() == ["GCS_EYE"]
-
-
-@pytest.mark.parametrize("text", ["4280", "None"])
-def test_a_dated_result_that_was_stored_without_its_text_may_be_repeated(tmp_path, directory, text):
-    """Release 0.4.0 stored only the number of these results."""
-    rows = f"1,2024-01-01,X,,{text}\n" + "2,2024-01-01,X,,present\n" * (text == "None")
-    (path := tmp_path / "events.csv").write_text("subject_id,time,code,numeric_value,text_value\n" + rows)
-    import_csv([path], directory)
-    expected, shard_path = pl.read_parquet(directory / "data"), directory / "data/0.parquet"
-    write_table(shard_path, expected.with_columns(pl.col("text_value").replace(text, None)))
-    with contextlib.suppress(DataError):
-        import_csv([path], directory, options=ImportOptions(is_append=True))
-    assert pl.read_parquet(shard_path).equals(expected)
+    assert CohortReader(directory).read_events()["code"].to_list() == ["GCS_EYE"]
 
 
 def test_a_mapping_replaces_an_invalid_stored_one(append_rows, directory, tmp_path):
@@ -642,12 +622,6 @@ def test_a_copied_mapping_is_no_edit(append_rows, directory, tmp_path):
     with contextlib.suppress(DataError):
         append_rows("2,,K,4", mapping_path=path)
     assert stored_path.read_text() == path.read_text()
-
-
-@pytest.mark.parametrize(("time", "version"), [("2024-01-01 08:00", 1), ("2024-01-01 08:00+08:00", 2)])
-def test_only_a_record_with_a_new_field_has_a_new_format(append_rows, directory, time, version):
-    append_rows(f"1,{time},K,4")
-    assert read_zone_record(directory).format_version == version
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a correction of 720 to 72 equals a cut number")
@@ -697,21 +671,29 @@ def test_a_date_column_ends_at_the_stated_offset(directory):
     )
     (directory / "metadata").mkdir()
     (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
-    assert MedsReader(directory).read_events()["time"].to_list() == [datetime(2024, 1, 6, 7, 59, 59, 999_999)]
+    assert CohortReader(directory).read_events()["time"].to_list() == [
+        datetime(2024, 1, 6, 7, 59, 59, 999_999)
+    ]
 
 
 @pytest.mark.parametrize(
     ("time", "time_unit", "verified"), [("2024-01-05 00:00", None, "times"), ("1", "days", "")]
 )
-def test_dated_results_decides_about_another_result_at_a_literal_midnight(
+def test_a_result_at_a_literal_midnight_is_corrected_although_dated_ones_are_added(
     append_rows, directory, tmp_path, time, time_unit, verified
 ):
     (path := tmp_path / "mapping.csv").write_text(f"local_code,code,verified\nK,K,{verified}\n")
     for value in (50, 5):
         append_rows(f"1,{time},K,{value}\n", mapping_path=path, time_unit=time_unit, dated_results="add")
-    assert read_values(directory) == [(1, 5), (1, 50)]
-    append_rows(f"1,{time},K,5\n", time_unit=time_unit, dated_results="replace")
     assert read_values(directory) == [(1, 5)]
+
+
+def test_a_second_result_of_a_date_that_a_database_wrote_as_midnight_needs_an_option(append_rows, directory):
+    append_rows("1,2024-01-05 00:00:00,K,4\n")
+    with pytest.raises(DataError, match="--dated-results add"):
+        append_rows("1,2024-01-05 00:00:00,K,5\n")
+    append_rows("1,2024-01-05 00:00:00,K,5\n", dated_results="add")
+    assert read_values(directory) == [(1, 4), (1, 5)]
 
 
 def append_export(directory, rows, modification_time):
@@ -729,17 +711,15 @@ def test_a_repeated_export_undoes_no_correction_whatever_its_modification_time(d
     assert read_values(directory) == [(1, 4), (1, 5)]
 
 
-def test_a_repeated_export_may_add_the_text_that_an_earlier_release_did_not_store(directory):
-    append_export(directory, first_rows := "1,2024-01-01 08:00,DX,428.0,\n", 1000)
-    append_export(directory, "2,2024-01-02 08:00,DX,401.9,\n", 2000)
-    path = directory / "data/0.parquet"
-    write_table(path, pl.read_parquet(path).with_columns(text_value=pl.lit(None, pl.String)))
-    with contextlib.suppress(DataError):
-        append_export(directory, first_rows, 1000)
-    assert pl.read_parquet(path)["text_value"].to_list() == ["428.0", None]
+def test_a_dated_correction_replaces_another_tools_summer_midnight_in_utc(append_rows, directory):
+    columns = {"subject_id": [1], "time": [datetime(2024, 6, 1, 4)], "code": ["K"], "numeric_value": [50.0]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us", "UTC"), **columns)
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -18000}')
+    append_rows("1,2024-06-01,K,5\n", dated_results="replace")
+    assert read_values(directory) == [(1, 5)]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the date equals a timed result")
 def test_a_date_at_the_local_midnight_of_a_utc_column_is_corrected(append_rows, directory):
     times = [datetime(2024, 1, day, 16, tzinfo=UTC) for day in (4, 5)]
     columns = {"subject_id": [1, 1], "time": times, "code": ["K", "K"], "numeric_value": [50.0, 4.0]}
@@ -771,8 +751,6 @@ def test_a_label_that_an_earlier_release_stored_twice_is_corrected(append_rows, 
     columns = {"subject_id": [1, 1], "prediction_time": times, "boolean_value": [False, False]}
     write_stored_table(directory / "labels/death/0.parquet", pa.timestamp("us"), **columns)
     append_rows("", "1,2024-01-05,1", prediction_date="end")
-    labels = MedsReader(directory).read_labels("death", "binary")
-    assert labels.filter(prediction_time=times[1])["label"].to_list() == [1]
     assert read_labels(directory) == [(1, 1)]
 
 
@@ -802,7 +780,7 @@ def test_a_repeated_export_undoes_no_correction_of_a_trailing_zero(directory):
     append_export(directory, "1,2024-01-01 08:00,DX,250.10,\n", 2000)
     with contextlib.suppress(DataError):
         append_export(directory, first_rows, 1000)
-    assert pl.read_parquet(directory / "data")["text_value"].to_list() == ["250.10"]
+    assert pl.read_parquet(directory / "data")["number_text"].to_list() == ["250.10"]
 
 
 def test_a_mapping_replaces_no_line_before_its_source_is_recorded(append_rows, directory, tmp_path):
@@ -814,59 +792,10 @@ def test_a_mapping_replaces_no_line_before_its_source_is_recorded(append_rows, d
     assert stored_path.read_text() == edited
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a correction equals a second result of the day"
-)
 def test_a_correction_at_hour_24_replaces_its_result_although_dated_ones_are_added(append_rows, directory):
     for value in (50, 5):
         append_rows(f"1,24,K,{value}\n", time_unit="hours", dated_results="add")
     assert read_values(directory) == [(1, 5)]
-
-
-def append_dated_export(directory, modification_time, events, labels, **options):
-    paths = [directory.with_name(name) for name in ("events.csv", "death.csv")]
-    for path, text in zip(
-        paths, (HEADER + events, "subject_id,prediction_time,label\n" + labels), strict=True
-    ):
-        path.write_text(text)
-        os.utime(path, (modification_time, modification_time))
-    options = ImportOptions(is_append=True, **options)
-    import_csv(paths[:1], directory, labels=[LabelSource(paths[1])], options=options)
-
-
-@pytest.mark.parametrize("events", ["", "2,2024-01-08 09:00,K,4,\n"])
-def test_a_missed_export_with_a_later_prediction_time_undoes_no_correction(directory, events):
-    append_dated_export(directory, 2000, "1,2024-01-09 09:00,K,4,\n", "1,2024-01-01 08:00,1\n")
-    with contextlib.suppress(DataError):
-        append_dated_export(directory, 1000, events, "1,2024-01-01 08:00,0\n2,2024-01-07 08:00,0\n")
-    assert read_labels(directory) == [(1, 1)]
-
-
-def test_a_copied_export_with_later_events_corrects_a_label(directory):
-    append_dated_export(directory, 2000, "1,2024-01-08 09:00,K,4,\n", "1,2024-01-01 08:00,0\n")
-    labels = "1,2024-01-01 08:00,1\n2,2024-01-07 08:00,0\n"
-    append_dated_export(directory, 1000, "2,2024-01-09 09:00,K,4,\n", labels)
-    assert read_labels(directory) == [(1, 1), (2, 0)]
-
-
-@pytest.mark.parametrize("date_order", [None, "day-first"])
-def test_a_missed_export_with_day_first_dates_undoes_no_correction(directory, date_order):
-    events = "1,31.05.2024 08:00,K,5,\n1,01.06.2024 08:00,K,4,\n"
-    append_dated_export(directory, 2000, events, "", date_order=date_order)
-    with contextlib.suppress(DataError):
-        events = "1,31.05.2024 08:00,K,50,\n1,31.05.2024 22:00,K,3,\n"
-        append_dated_export(directory, 1000, events, "", date_order=date_order)
-    assert read_values(directory) == [(1, 4), (1, 5)]
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="it equals a newer export that was copied first"
-)
-def test_a_missed_export_with_later_events_undoes_no_correction(directory):
-    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
-    with contextlib.suppress(DataError):
-        append_export(directory, "1,2024-01-01 08:00,K,50,\n1,2024-01-02 08:00,K,4,\n", 1000)
-    assert (1, 5) in read_values(directory)
 
 
 @pytest.mark.parametrize("cell", ["", "NULL"])
@@ -884,7 +813,7 @@ def test_a_diagnosis_with_the_same_number_is_another_result(append_rows, directo
     append_rows("1,2024-01-01,ICD9_CODE,038.9\n")
     with contextlib.suppress(DataError):
         append_rows("1,2024-01-01,ICD9_CODE,38.9\n", dated_results=dated_results)
-    assert pl.read_parquet(directory / "data")["text_value"].to_list() == expected
+    assert pl.read_parquet(directory / "data")["number_text"].to_list() == expected
 
 
 @pytest.mark.parametrize("identifier", [".", "<NA>", "-"])
@@ -909,9 +838,6 @@ def test_a_superscript_is_no_digit(append_rows, directory):
     assert read_values(directory) == list(enumerate(numbers.values()))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="it equals a date that 0.2.0 or a database wrote"
-)
 def test_a_dated_result_does_not_replace_a_timed_one_at_midnight(append_rows, directory):
     append_rows("1,2024-01-02 00:00,K,4\n1,2024-01-02 08:10,K,3\n")
     append_rows("1,2024-01-02,K,5\n", dated_results="replace")
@@ -928,38 +854,11 @@ def test_a_respelled_measurement_of_a_date_is_the_same_result(directory, texts):
     assert len(read_values(directory)) == 1
 
 
-def test_the_latest_time_of_an_earlier_release_lets_no_missed_export_pass(directory):
-    append_export(directory, "1,2024-06-01 08:00,K,5,\n1,2024-06-02 08:00,K,4,\n", 2000)
-    age = {"modification_time_ns": 2000 * 10**9, "latest_time_us": 1_707_206_400_000_000}  # 6 February.
-    record = {"format_version": 2, "modification_times_ns": {}, "codes": {"K": age}, "tasks": {}}
-    (directory / "metadata/exports.json").write_text(json.dumps(record))
-    with contextlib.suppress(DataError):
-        append_export(directory, "1,2024-06-01 08:00,K,50,\n", 1000)
-    assert read_values(directory) == [(1, 4), (1, 5)]
-
-
-def test_a_dated_bound_that_was_stored_without_its_text_may_be_repeated(append_rows, directory):
-    for cell in ("999", ">999"):
-        append_rows(f"1,2024-01-01,GLUCOSE,{cell}\n", dated_results="add")
-    assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]
-
-
 def test_a_dated_bound_that_was_stored_without_its_number_may_be_repeated(append_rows, directory):
     columns = {"subject_id": [1], "time": [date(2024, 1, 1)], "code": ["GLUCOSE"], "text_value": [">999"]}
     write_stored_table(directory / "data/0.parquet", pa.date32(), **columns)
     append_rows("1,2024-01-01,GLUCOSE,>999\n", dated_results="add")
     assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="format 2 may have a wrong latest time")
-def test_an_export_with_later_rows_is_newer_than_the_record_of_an_earlier_release(directory):
-    append_export(directory, "1,2024-02-06 08:00,K,40,\n", 2000)
-    age = {"modification_time_ns": 2000 * 10**9, "latest_time_us": 1_707_206_400_000_000}
-    record = {"format_version": 2, "modification_times_ns": {}, "codes": {"K": age}, "tasks": {}}
-    (directory / "metadata/exports.json").write_text(json.dumps(record))
-    with contextlib.suppress(DataError):
-        append_export(directory, "1,2024-02-06 08:00,K,4,\n1,2024-02-07 08:00,K,5,\n", 1000)
-    assert read_values(directory) == [(1, 4), (1, 5)]
 
 
 HOURLY_ROWS = "".join(f"1,2024-01-02 {hour:02}:00,HR,{60 + hour}\n" for hour in range(24))
@@ -973,29 +872,12 @@ def test_a_dated_result_and_an_hourly_one_at_midnight_do_not_replace_each_other(
     assert read_values(directory) == [(1, value) for value in range(61, 86)]
 
 
-def test_a_result_at_midnight_that_is_exported_again_as_a_date_is_stored_once(append_rows, directory):
-    append_rows(HOURLY_ROWS)
+def test_another_tools_result_at_midnight_that_is_exported_as_a_date_is_stored_once(append_rows, directory):
+    times = [datetime(2024, 1, 2, hour) for hour in range(24)]
+    columns = {"subject_id": 1, "time": times, "code": "HR", "numeric_value": range(60, 84)}
+    write_table(directory / "data/0.parquet", pl.DataFrame(columns).cast({"numeric_value": pl.Float32}))
     append_rows("1,2024-01-02,HR,60\n", dated_results="replace")
     assert read_values(directory) == [(1, value) for value in range(60, 84)]
-
-
-def test_a_missed_export_does_not_undo_a_file_of_only_corrections(directory):
-    append_export(directory, rows := "1,2024-01-01 08:00,K,50,\n1,2024-01-01 09:00,K,3,\n", 1000)
-    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 3000)
-    with pytest.raises(DataError, match="is older than an export"):
-        append_export(directory, rows + "1,2024-01-02 08:00,K,4,\n", 2000)
-    append_export(directory, "1,2024-01-03 08:00,K,60,\n", 5000)
-    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000)
-    assert read_values(directory) == [(1, 3), (1, 5), (1, 6), (1, 7)]
-
-
-def test_a_missed_export_does_not_undo_a_file_of_only_corrected_labels(directory):
-    append_dated_export(directory, 1000, "1,2024-01-01 07:00,K,4,\n", "1,2024-01-01 08:00,0\n")
-    append_dated_export(directory, 3000, "", "1,2024-01-01 08:00,1\n")
-    with contextlib.suppress(DataError):
-        labels = "1,2024-01-01 08:00,0\n2,2024-01-02 08:00,0\n"
-        append_dated_export(directory, 2000, "2,2024-01-02 07:00,K,4,\n", labels)
-    assert read_labels(directory) == [(1, 1)]
 
 
 @pytest.mark.parametrize("time", ["2024-01-01 08:10", "2024-01-01"])
@@ -1015,3 +897,22 @@ def test_a_text_without_a_unit_stands_for_each_mapped_unit(append_rows, director
     for cells in (["pending,"], ["61,%", "4,K/uL"], ["Cancelled,"]):
         append_rows("".join(f"1,2024-01-01 08:10,N,{cell}\n" for cell in cells), mapping_path=path)
         assert pl.read_parquet(directory / "data").height == len(cells)
+
+
+def test_a_result_that_replaces_a_pending_one_keeps_that_of_another_unit(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,unit,code\nN,%,PERCENT\nN,K/uL,COUNT\n")
+    for cells in (["pending,", "4,K/uL"], ["61,%"]):
+        append_rows("".join(f"1,2024-01-01 08:10,N,{cell}\n" for cell in cells), mapping_path=path)
+    assert read_values(directory) == [(1, 4), (1, 61)]
+
+
+def test_a_result_in_an_unmapped_second_unit_replaces_nothing(append_rows, directory):
+    for cells in ("4,K/uL", "61,%"):
+        append_rows(f"1,2024-01-01 08:10,NEUT,{cells}\n1,2024-01-01 08:10,K,5,\n")
+    assert read_values(directory) == [(1, 4), (1, 5), (1, 61)]
+
+
+def test_a_dated_result_replaces_the_event_that_had_none(append_rows, directory):
+    for cell in ("", "no"):
+        append_rows(f"1,2024-01-01,X,{cell}\n")
+    assert pl.read_parquet(directory / "data")["text_value"].to_list() == ["no"]

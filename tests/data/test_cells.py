@@ -95,7 +95,7 @@ def test_day_and_month_order_is_left_open(text, expected):
         ("2024-02-30", "not a valid date"),
         ("2024-02-03 25:00", "not a valid date"),
         ("2024-02-03 10:00 CST", "known spelling"),
-        ("2024-02", "known spelling"),
+        ("2024-13", "known spelling"),
         ("-95", "--time-unit"),
         ("2024-03-14-08:00", "time of day or a UTC offset"),
         ("2024-03-14 14:45.5", "known spelling"),

@@ -8,10 +8,10 @@ import numpy as np
 import polars as pl
 import pytest
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
+from mtfed.data.features import LOG_COUNT
 from mtfed.data.meds.directory import compute_fingerprint
-from mtfed.data.meds.reader import MedsReader
-from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.errors import DataError
 from mtfed.simulation.dataset_partition import partition_dataset
 from tests.data.samples import create_events, create_labels, write_meds
@@ -23,6 +23,7 @@ from tests.data.test_stated_offset import (
     list_known_codes,
     list_task_rows,
     state_offset,
+    state_rule,
 )
 
 DAYLIGHT_ZONES = {"America/Los_Angeles": -8, "Europe/London": 0, "Europe/Berlin": 1, "Australia/Sydney": 10}
@@ -72,7 +73,7 @@ def load_task_rows(directory, task):
     return list_task_rows(load_dataset(directory, features=FEATURES[:2], tasks=TASKS), task)
 
 
-@pytest.mark.parametrize("name", DAYLIGHT_ZONES)
+@pytest.mark.parametrize("name", ["America/Los_Angeles", "Europe/Berlin", "Australia/Sydney"])
 @pytest.mark.parametrize("prediction_date", ["start", "end"])
 def test_a_dated_label_follows_daylight_saving_time(tmp_path, name, prediction_date):
     directories = write_directories(tmp_path, name, prediction_date)
@@ -100,10 +101,10 @@ def summer_directory(tmp_path):
     return directory
 
 
-@pytest.mark.parametrize("name", ["America/Denver", "Pacific", ""])
-def test_a_time_zone_must_have_the_stated_offset(summer_directory, name):
+@pytest.mark.parametrize("name", ["Pacific", ""])
+def test_an_unknown_time_zone_is_refused(summer_directory, name):
     state_zone(summer_directory, -8, name)
-    with pytest.raises(DataError, match=f"time_zone '{name}' must"):
+    with pytest.raises(DataError, match=f"time zone '{name}' must"):
         list_known_codes(summer_directory)
 
 
@@ -118,15 +119,6 @@ def test_a_repeated_export_keeps_the_time_zone_and_all_files(summer_directory):
     assert len(fingerprints) == 1 and "time_zone" in (summer_directory / "metadata/import.json").read_text()
 
 
-def test_an_append_records_a_summer_date_that_an_earlier_release_stored(summer_directory):
-    path = summer_directory / "labels/task_dated/0.parquet"
-    for target in (path.with_stem("1"), path):
-        pl.read_parquet(path.read_bytes()).write_parquet(target)
-    append_rows(summer_directory, [], [SUMMER_LABEL])
-    pl.read_parquet(path).write_parquet(path.with_stem("2"))
-    assert list_known_codes(summer_directory) == [[False, True]]
-
-
 def test_a_row_without_a_label_has_the_last_hour_of_a_summer_date(summer_directory):
     assert load_unlabelled_dataset(summer_directory, features=FEATURES[:2]).features[:].any(axis=2).all()
 
@@ -139,8 +131,7 @@ def test_a_partition_lacks_the_first_hour_of_a_summer_date(summer_directory, tmp
 
 
 @pytest.mark.parametrize("hours", [-8, 8])
-@pytest.mark.parametrize("isolates_subjects", [False, True])
-def test_dates_at_midnight_in_utc_are_read_equally_without_a_zone(tmp_path, hours, isolates_subjects):
+def test_dates_at_midnight_in_utc_are_read_equally_without_a_zone(tmp_path, hours):
     midnight = datetime(2024, 1, 5)
     rows = [(s, midnight, "DATED", 50) for s in range(60)] + [(s, midnight, "MIXED", 50) for s in range(6)]
     rows += [
@@ -150,11 +141,8 @@ def test_dates_at_midnight_in_utc_are_read_equally_without_a_zone(tmp_path, hour
     for zone in ("UTC", None):
         events = create_events(rows).with_columns(pl.col("time").dt.replace_time_zone(zone))
         append_rows(directory := tmp_path / str(zone), SUMMER_EVENTS[:1])
-        path = write_meds(directory, events, {}) / "metadata/import.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"utc_offset_seconds": 3600 * hours}))
-        times.append(
-            MedsReader(directory, ReadPolicy(isolates_subjects=isolates_subjects)).read_events()["time"]
-        )
+        state_offset(write_meds(directory, events, {}), hours)
+        times.append(CohortReader(directory).read_events()["time"].sort())
     np.testing.assert_array_equal(*times)
 
 
@@ -169,49 +157,31 @@ def test_a_placeholder_at_midnight_in_utc_is_not_used_west_of_greenwich(tmp_path
     assert list_known_codes(directory) == [[True, False]]
 
 
-@pytest.mark.parametrize(
-    "cell",
-    [
-        "2024-01-05 08:00+08:00",
-        pytest.param(
-            "2024-01-05 00:00Z",
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals a date in UTC"),
-        ),
-    ],
-)
-def test_a_daily_result_at_midnight_in_utc_is_known_at_once(tmp_path, cell):
-    append_rows(directory := tmp_path / "meds", SUMMER_EVENTS[:1])
-    path = directory / "metadata/import.json"
-    path.write_text(path.read_text().replace(": 0", ": 28800"))
-    append_rows(directory, [(s, cell, "DOSE", 1) for s in range(30)])
-    assert MedsReader(directory).read_events()["time"].min() == datetime(2024, 1, 5)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an offset does not state daylight saving time")
-def test_a_summer_label_follows_a_hospital_without_daylight_saving_time(tmp_path):
-    directories = write_directories(tmp_path, "America/Phoenix", "start")
-    actual, expected = (load_task_rows(directory, "task_dated") for directory in directories)
-    assert actual == expected
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals the record of London's summer")
-def test_an_offset_of_one_hour_is_stated_by_editing_the_record_of_an_earlier_release(summer_directory):
-    (summer_directory / "metadata/import.json").write_text(
-        '{"format_version": 1, "utc_offset_seconds": 3600}'
-    )
-    assert MedsReader(summer_directory).date_offset == timedelta(hours=1)
-
-
 def test_a_result_that_was_imported_with_its_offset_stays_a_time_after_the_zone_is_stated(tmp_path):
     append_rows(directory := tmp_path / "meds", [(s, "2024-01-05 08:00+08:00", "DOSE", 1) for s in range(30)])
     state_zone(directory, 8, "Asia/Shanghai")
-    assert MedsReader(directory).read_events()["time"].max() == datetime(2024, 1, 5)
+    assert CohortReader(directory).read_events()["time"].max() == datetime(2024, 1, 5)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="without its record, the date equals a label at 01:00"
+@pytest.mark.parametrize(
+    ("cell", "line"), [("2024-01-05 08:00+08:00", ""), ("2024-01-05 00:00Z", 'time_codes = ["DOSE"]')]
 )
-def test_a_summer_date_of_an_earlier_release_lacks_its_first_hour(summer_directory):
-    path = summer_directory / "labels/task_dated/0.parquet"
-    pl.read_parquet(path.read_bytes()).write_parquet(path)
-    assert list_known_codes(summer_directory) == [[False, True]]
+def test_a_daily_result_at_midnight_in_utc_is_known_at_once_by_its_offset_or_a_rule(tmp_path, cell, line):
+    append_rows(directory := tmp_path / "meds", SUMMER_EVENTS[:1])
+    state_offset(directory, 8)
+    state_rule(directory, line)
+    append_rows(directory, [(s, cell, "DOSE", 1) for s in range(30)])
+    assert CohortReader(directory).read_events()["time"].min() == datetime(2024, 1, 5)
+
+
+@pytest.mark.parametrize("name", ["America/Phoenix", "Europe/London", "Asia/Jerusalem"])
+def test_without_a_stated_zone_no_label_has_a_later_result(tmp_path, name):
+    directories = write_directories(tmp_path, name, "start")
+    for task in ("task_dated", "task_timed"):
+        actual, expected = (
+            load_dataset(directory, features=FEATURES[:2], tasks={task: TASKS[task]}).features[:][
+                ..., LOG_COUNT
+            ]
+            for directory in directories
+        )
+        assert (actual <= expected).all() and actual.sum() > 0.9 * expected.sum()

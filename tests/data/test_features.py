@@ -28,6 +28,7 @@ from tests.data.samples import (
     create_events,
     create_labels,
     load_features,
+    state_rules,
     subtract_hours,
     write_meds,
     write_parquet,
@@ -49,10 +50,9 @@ ROWS = st.lists(st.tuples(st.integers(1, 4), TIMES), min_size=1, max_size=10, un
 
 def compute_features(events, rows, features=FEATURES):
     table = pl.DataFrame(rows, {"subject_id": pl.Int64, "prediction_time": pl.Datetime("us")}, orient="row")
-    with EventTableBuilder(features, len(events), None) as builder:
-        builder.add_events(
-            CodeMatcher(features).add_code_indexes(create_events(events)).drop_nulls("code_index")
-        )
+    with EventTableBuilder(features, None) as builder:
+        indexes = pl.Series([CodeMatcher(features).find_index(row[2]) for row in events], dtype=pl.UInt16)
+        builder.add_events(create_events(events).with_columns(code_index=indexes).drop_nulls("code_index"))
         return EventFeatures(builder.build_table(), *(column.to_numpy() for column in table))[:]
 
 
@@ -143,7 +143,7 @@ def test_letter_case_is_ignored_unless_the_schema_distinguishes_it():
 
 def test_long_series_in_many_batches_and_temporary_files_match_their_definition(tmp_path, monkeypatch):
     monkeypatch.setattr("mtfed.data.meds.parquet.BATCH_ROW_COUNT", 300)
-    monkeypatch.setattr("mtfed.data.features.extraction.BUCKET_EVENT_COUNT", 200)
+    monkeypatch.setattr("mtfed.data.meds.events.FRAME_ROW_COUNT", 50)
     monkeypatch.setattr("mtfed.data.features.extraction.SPOOL_SIZE", 100)
     monkeypatch.setattr("mtfed.data.features.event_table.RESIDENT_SIZE_LIMIT", 0)
     generator = np.random.default_rng(0)
@@ -154,7 +154,7 @@ def test_long_series_in_many_batches_and_temporary_files_match_their_definition(
     rows = [(subject, subtract_hours(hours)) for subject in range(5) for hours in range(840, -40, -40)]
     write_meds(tmp_path, events, {"death": create_labels([(*row, True) for row in rows])})
     expected = [[compute_expected_channels(events, *row, spec) for spec in FEATURES] for row in rows]
-    np.testing.assert_allclose(load_features(tmp_path), expected, atol=1e-6)
+    np.testing.assert_allclose(load_features(state_rules(tmp_path, midnight="time")), expected, atol=1e-6)
 
 
 @pytest.mark.parametrize("other_values", [[], [1], [61.5], [None, 1, 80]])

@@ -11,14 +11,16 @@ import polars as pl
 import pytest
 from pyarrow import parquet
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import list_tasks
-from mtfed.data.importing import shards
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds.identifiers import read_original_identifiers
-from mtfed.data.meds.reader import MedsReader
-from mtfed.data.sources import parsing
-from mtfed.protocol.errors import ConfigurationError, DataError
+from mtfed.data.sources import tables
+from mtfed.data.store import batch_writer, shards
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning
+from tests.data.samples import load_features
 
 HEADER = "subject_id,time,code,numeric_value\n"
 EVENTS = HEADER + "1,,AGE,67\n1,2024-01-02 08:30:00,血糖,5.625\n2,2024-03-24 23:59:00,PLT,1250.5\n"
@@ -44,7 +46,12 @@ def run_import(tmp_path):
 
 
 def read_rows(tmp_path, directory="data"):
-    return pl.read_parquet(tmp_path / "meds" / directory).sort("subject_id", maintain_order=True).rows()
+    rows = pl.read_parquet(tmp_path / "meds" / directory).sort("subject_id", maintain_order=True)
+    return [row[:5] for row in rows.rows()]
+
+
+def read_units(tmp_path):
+    return pl.read_parquet(tmp_path / "meds/data")["unit"].to_list()
 
 
 def get_diagnostic_counts(summary):
@@ -121,7 +128,7 @@ def test_bounds_and_text_results_are_counted_and_never_zero(run_import, tmp_path
     assert get_diagnostic_counts(summary) == {
         "value read as its bound": 5,
         "value is not a number, kept only as text_value": 2,
-        "no value, counted as a measurement; omit the rows that were not measured": 1,
+        "no value, although the code has numbers": 1,
     }
 
 
@@ -157,15 +164,16 @@ def test_ambiguous_cells_need_an_option(run_import, tmp_path, rows, options, exp
 
 
 def test_batches_and_shards_do_not_change_the_result(run_import, tmp_path, monkeypatch):
-    monkeypatch.setattr(parsing, "BATCH_ROW_COUNT", 7)
+    monkeypatch.setattr(tables, "BATCH_CELL_COUNT", 35)
+    monkeypatch.setattr(batch_writer, "GROUP_ROW_COUNT", 30)
     monkeypatch.setattr(shards, "SHARD_ROW_COUNT", 20)
     # Only the last row shows that the day comes first and that commas are decimal marks.
     rows = [f'{subject},{day}/1/2024 0:00,A,"1,250"' for day in (9, 5, 2) for subject in range(20)]
     run_import(HEADER + "\n".join([*rows, '20,13/1/2024 0:00,A,"1,25"']))
-    tables = [pl.read_parquet(path) for path in (tmp_path / "meds/data").iterdir()]
-    assert len(tables) > 1
-    assert all(shard.equals(shard.sort("subject_id", "time")) for shard in tables)
-    assert sum(shard["subject_id"].n_unique() for shard in tables) == 21
+    parts = [pl.read_parquet(path) for path in (tmp_path / "meds/data").iterdir()]
+    assert len(parts) > 1
+    assert all(shard.equals(shard.sort("subject_id", "time")) for shard in parts)
+    assert sum(shard["subject_id"].n_unique() for shard in parts) == 21
     expected = [
         (subject, datetime(2024, 1, day), "A", 1.25, None) for subject in range(20) for day in (2, 5, 9)
     ]
@@ -220,7 +228,7 @@ def test_label_layouts(run_import, tmp_path, labels, task, expected):
     [
         ("", None, "no header with column"),
         (HEADER, None, "no row with a subject_id and a code"),
-        (EVENTS.replace("numeric_value", "result"), None, "no column numeric_value, .*'result'"),
+        (EVENTS.replace("numeric_value", "result"), None, "'result'.* no column numeric_value"),
         (EVENTS.replace("subject_id", "MRN"), None, "pass --rename OLD=NEW"),
         (HEADER.replace("\n", ",Code\n") + "1,,A,1,B", None, "column code appears 2 times"),
         (HEADER + "1,,A,1,5", None, "line 2 has 5 cells"),
@@ -417,7 +425,7 @@ def test_two_units_of_a_code_need_a_mapping(run_import, tmp_path):
             run_import(events, **options)
     mapping_path.write_text("local_code,unit,code,factor\nHB,g/dL,HEMOGLOBIN,\nHB,g/L,HEMOGLOBIN,0.1")
     run_import(events, mapping_path=mapping_path)
-    converted = MedsReader(tmp_path / "meds").read_events().select("code", "numeric_value")
+    converted = CohortReader(tmp_path / "meds").read_events().select("code", "numeric_value")
     assert converted.rows() == [("HEMOGLOBIN", value) for value in (12, 13, 14)]
 
 
@@ -445,7 +453,7 @@ def test_dates_with_dots_may_have_the_month_first(run_import, tmp_path):
 def test_a_unit_that_ends_in_l_is_not_a_flag(run_import, tmp_path):
     cells = {"A": "500 mL", "B": "90.5 fL", "C": "500mL H", "D": "4 mmol/L L", "E": "3 ml(L)"}
     run_import(HEADER + "".join(f"1,,{code},{cell}\n" for code, cell in cells.items()))
-    assert [row[-1] for row in read_rows(tmp_path)] == ["mL", "fL", "mL", "mmol/L", "ml"]
+    assert read_units(tmp_path) == ["mL", "fL", "mL", "mmol/L", "ml"]
 
 
 @pytest.mark.parametrize("is_stored", [False, True])
@@ -454,13 +462,11 @@ def test_liters_beside_milliliters_need_a_mapping(run_import, tmp_path, is_store
     if is_stored:
         run_import(header + rows)
     events = header + "2,,URINE,1.5 L,\n2,,K,2.9 L,\n" + rows * (not is_stored)
-    with pytest.raises(
-        DataError, match=r"^code 'URINE' has results in the units 'mL' .* 'L' \(.*line 2\)\. "
-    ):
-        run_import(events, is_append=True)
+    (warning,) = run_import(events, is_append=True).warnings
+    assert re.match(r"code 'URINE' has results in the units(?=.* 'mL' ).* 'L' \(\S+ line 2\)", warning)
     (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,L,URINE,1000\nURINE,mL,URINE,1")
     run_import(events, is_append=True, mapping_path=tmp_path / "mapping.csv")
-    assert MedsReader(tmp_path / "meds").read_events().filter(code="URINE")["numeric_value"].to_list() == [
+    assert CohortReader(tmp_path / "meds").read_events().filter(code="URINE")["numeric_value"].to_list() == [
         500,
         1500,
     ]
@@ -503,7 +509,7 @@ def test_a_text_value_keeps_a_leading_zero_and_a_second_pressure(run_import, tmp
 def test_a_flag_may_follow_a_unit_without_a_space(run_import, tmp_path):
     cells = {"A": "29%L", "B": "150 mmHgH", "C": "70 fLL", "D": "45 secH"}
     run_import(HEADER + "".join(f"1,,{code},{cell}\n" for code, cell in cells.items()))
-    assert [(row[3], row[-1]) for row in read_rows(tmp_path)] == [
+    assert [(row[3], unit) for row, unit in zip(read_rows(tmp_path), read_units(tmp_path), strict=True)] == [
         (29, "%"),
         (150, "mmHg"),
         (70, "fL"),
@@ -536,13 +542,13 @@ def test_a_clock_with_a_dummy_date_is_refused_beside_a_date_column(run_import, t
 def test_a_mapped_birth_date_starts_with_its_day(run_import, tmp_path, cell):
     run_import(f"{HEADER}1,{cell},DOB,\n1,2024-01-02 08:30,K,4\n")
     (tmp_path / "meds/metadata/code_mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH\n")
-    births = MedsReader(tmp_path / "meds").read_events().filter(code="MEDS_BIRTH")
+    births = CohortReader(tmp_path / "meds").read_events().filter(code="MEDS_BIRTH")
     assert births["time"].to_list() == [datetime(2024, 1, 2)]
 
 
 def test_a_bound_beside_its_number_is_no_sentinel(run_import, tmp_path):
-    run_import(f"{HEADER.strip()},text_value\n1,,GLUCOSE,999,>999\n2,,GLUCOSE,999,>500\n")
-    values = MedsReader(tmp_path / "meds").read_events()["numeric_value"]
+    run_import(f"{HEADER.strip()},text_value\n1,,GLUCOSE,999,>999\n2,,GLUCOSE,999,error\n")
+    values = CohortReader(tmp_path / "meds").read_events()["numeric_value"]
     assert (values == 999).to_list() == [False, True] and values.round().to_list() == [999, 999]
 
 
@@ -571,15 +577,34 @@ def test_wards_that_are_named_like_units_are_imported(run_import, tmp_path):
     assert (tmp_path / "meds/data").exists()
 
 
-def test_letters_are_wards_if_one_of_them_is_no_unit(run_import, tmp_path):
-    run_import(f"{HEADER.strip()},unit_name\n1,,K,4,A\n2,,K,5,C\n3,,NA,140,B\n")
-    assert len(read_rows(tmp_path)) == 3
+def test_letters_that_may_be_units_get_one_question(run_import, tmp_path):
+    events = f"{HEADER.strip()},unit_name\n1,,K,4,A\n2,,K,5,C\n3,,NA,140,B\n"
+    with pytest.raises(DataError, match="--rename 'unit_name=' to ignore"):
+        run_import(events)
+    run_import(events, renames={"unit_name": ""})
+    run_import(events.replace(",K,", ",CL,"), is_append=True)
+    assert len(read_rows(tmp_path)) == 5
+
+
+@pytest.mark.parametrize("column", ["nursing_unit", "hospital_unit", "unit_name"])
+def test_wards_with_a_slash_are_no_units(run_import, tmp_path, column):
+    run_import(f"{HEADER.strip()},{column}\n1,,K,4,M/S\n2,,K,5,L/D\n")
+    assert read_units(tmp_path) == [None, None]
+
+
+def test_mixed_units_of_an_unneeded_code_stop_nothing(run_import, tmp_path):
+    rows = "1,,K,4,mmol/L\n1,,GLUCOSE,90,mg/dL\n2,,GLUCOSE,5,mmol/L\n2,,HB,9,g/dL\n1,,HB,90,g/L\n"
+    (warning,) = run_import(f"{HEADER.strip()},unit\n{rows}", LABEL_HEADER + "1,2024-01-01,1").warnings
+    assert re.search("'GLUCOSE' .*'mg/dL'.*'mmol/L'.*'HB' .*'g/dL'.*'g/L'", warning)
+    assert load_features(tmp_path / "meds", [FeatureSpec(code="K", mean=4, std=1)]).any()
+    with pytest.raises(DataError, match="GLUCOSE"):
+        load_features(tmp_path / "meds", [FeatureSpec(code="GLUCOSE", mean=90, std=30)])
 
 
 @pytest.mark.parametrize("column", ["result_text", "value_as_string"])
 def test_text_results_are_read_under_another_column_name(run_import, tmp_path, column):
     run_import(f"{HEADER.strip()},{column}\n1,,MRSA,,positive\n2,,MRSA,,negative\n3,,K,4,normal\n")
-    assert MedsReader(tmp_path / "meds").read_events()["numeric_value"].to_list() == [1, 0, 4]
+    assert CohortReader(tmp_path / "meds").read_events()["numeric_value"].to_list() == [1, 0, 4]
 
 
 def test_a_repeated_column_of_a_wide_file_must_repeat_its_values(run_import):
@@ -596,10 +621,16 @@ def test_the_summary_counts_the_rows_without_a_value_of_codes_with_values(run_im
     assert [entry.row_count for name, entry in diagnostics.items() if name.startswith("no value")] == [2]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an unmeasured cell equals a failed test")
-def test_an_unmeasured_cell_of_an_unpivoted_table_is_no_event(run_import, tmp_path):
-    run_import(UNPIVOTED_EVENTS)
-    assert len(read_rows(tmp_path)) == 2
+def test_an_unmeasured_cell_of_an_unpivoted_table_is_no_measurement(run_import, tmp_path):
+    labels = LABEL_HEADER + "1,2024-01-01,1\n2,2024-01-01,0\n"
+    features = [
+        FeatureSpec(code=code, mean=mean, std=10, kind="measurement") for code, mean in (("K", 4), ("HR", 80))
+    ]
+    run_import(re.sub(r".*,NA\n", "", UNPIVOTED_EVENTS), labels)
+    expected = load_features(tmp_path / "meds", features)
+    assert run_import(UNPIVOTED_EVENTS, is_append=True).event_changes.added_row_count == 2
+    with pytest.warns(DataWarning, match="have no result"):
+        assert (load_features(tmp_path / "meds", features) == expected).all()
 
 
 @pytest.mark.parametrize(
@@ -620,7 +651,7 @@ def test_an_unmeasured_cell_of_an_unpivoted_table_is_no_event(run_import, tmp_pa
 )
 def test_the_abnormal_results_of_a_scale_or_flag_have_values(run_import, tmp_path, numbers):
     run_import(HEADER + "".join(f"{index},,X,{cell}\n" for index, cell in enumerate(numbers)))
-    events = MedsReader(tmp_path / "meds").read_events().filter(code="X")
+    events = CohortReader(tmp_path / "meds").read_events().filter(code="X")
     assert events["numeric_value"].to_list() == list(numbers.values())
 
 
@@ -632,7 +663,6 @@ def test_two_units_are_refused_under_a_name_that_resembles_wards(run_import, col
         run_import(f"{HEADER.strip()},{column}\n1,,X,90,{units[0]}\n2,,X,9,{units[1]}\n")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="beside other text, C and F may be wards")
 def test_two_units_with_one_letter_are_refused_beside_an_unknown_one(run_import, tmp_path):
     with contextlib.suppress(DataError):
         run_import(f"{HEADER.strip()},unit_name\n1,,TEMP,37,C\n2,,TEMP,98.6,F\n3,,TEMP,37,deg\n")

@@ -10,11 +10,13 @@ import polars as pl
 import pytest
 from pyarrow import parquet
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import load_site_dataset, load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.labels.codes import find_label_repeats
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
@@ -25,6 +27,8 @@ from tests.data.samples import (
     create_events,
     create_labels,
     load_features,
+    read_events,
+    state_rules,
     subtract_hours,
     write_meds,
     write_parquet,
@@ -103,22 +107,20 @@ def test_a_date_is_unknown_until_it_ends(tmp_path, event_time, prediction_time, 
     assert (features[:, 0, LOG_COUNT] > 0).tolist() == [is_known] * 9
 
 
-def test_midnight_in_a_meds_directory_is_a_date_if_it_is_systematic(tmp_path):
-    events = [(subject, subtract_hours(12), "X", None) for subject in range(5)]
+@pytest.mark.parametrize("count", [1, 5])
+def test_midnight_is_a_date_unless_a_rule_says_otherwise(tmp_path, count):
+    events = [(subject, subtract_hours(12), "X", None) for subject in range(count)]
     assert list_known_subjects(tmp_path, events) == []
-    assert list_known_subjects(tmp_path, events[:2]) == [0, 1]
-    assert list_known_subjects(
-        tmp_path, [*events, *((subject, NOW, "X", None) for subject in (0, 1, 2))]
-    ) == [*range(5)]
+    for lines in ({"midnight": "time"}, {"time_codes": ("x",)}):
+        assert list_known_subjects(state_rules(tmp_path, **lines), events) == list(range(count))
 
 
-@pytest.mark.parametrize(
-    ("step_minutes", "date_count", "is_known"), [(7, 9, 0), (60, 40, 0), (60, 9, 0), (60, 2, 1)]
-)
-def test_dates_are_found_among_many_times_of_day(tmp_path, step_minutes, date_count, is_known):
+@pytest.mark.filterwarnings("ignore:.*pile up at 00.00")
+@pytest.mark.parametrize(("step_minutes", "date_count"), [(7, 9), (60, 40), (60, 9), (60, 2)])
+def test_dates_are_found_among_many_times_of_day(tmp_path, step_minutes, date_count):
     events = [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
     events += [(59, subtract_hours(-step * step_minutes / 60), "X", None) for step in range(1, 240)]
-    assert list_known_subjects(tmp_path, events) == list(range(date_count * is_known))
+    assert list_known_subjects(tmp_path, events) == []
 
 
 @pytest.mark.parametrize("date_count", [0, 40])
@@ -126,16 +128,18 @@ def test_dates_are_found_if_every_subject_has_hourly_events(tmp_path, date_count
     events = [(s, subtract_hours(-hours), "X", None) for s in SUBJECTS for hours in range(1, 25)]
     events += [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
     assert list_known_subjects(tmp_path, events) == []
-    hours = MedsReader(tmp_path).read_events()["time"].dt.hour()
+    hours = CohortReader(tmp_path).read_events()["time"].dt.hour()
     assert (hours == 0).sum() == (0 if date_count else 60)
 
 
 @pytest.mark.parametrize("time", [datetime(1950, 1, 1), datetime(2000, 1, 1), datetime(2011, 11, 11, 11)])
 @pytest.mark.parametrize("dated_count", [0, 12])
-def test_a_shared_time_long_before_all_others_is_refused(tmp_path, time, dated_count):
+def test_a_shared_time_long_before_all_others_is_ignored(tmp_path, time, dated_count):
     events = [(s, subtract_hours(-200) if s < dated_count else time, "X", None) for s in range(24)]
-    with pytest.raises(DataMismatchError, match=f"'X' has one time on {time.date()} .* placeholder"):
-        list_known_subjects(tmp_path, events)
+    with pytest.warns(DataWarning, match=f"'X' has the placeholder date {time.date()} .* ignored"):
+        assert list_known_subjects(tmp_path, events) == []
+    with pytest.raises(DataMismatchError, match=f"'X' has the placeholder date {time.date()}"):
+        list_known_subjects(tmp_path, events, mean=5)
 
 
 def test_old_diagnoses_that_have_only_a_year_are_kept(tmp_path):
@@ -175,14 +179,14 @@ def test_a_birth_keeps_its_date(tmp_path, source):
     else:
         table = pl.DataFrame({"subject_id": 1, "time": date(2024, 6, 1), "code": codes})
         write_parquet(tmp_path / "meds/data/0.parquet", table)
-    assert MedsReader(tmp_path / "meds").read_events()["time"].dt.hour().to_list() == [0, 23]
+    assert CohortReader(tmp_path / "meds").read_events()["time"].dt.hour().to_list() == [0, 23]
 
 
 @pytest.mark.parametrize("words", [("0", "1"), ("no", "yes")])
 @pytest.mark.parametrize("column", ["Death", "label", "died"])
 @pytest.mark.parametrize("are_labels_first", [False, True])
 def test_the_label_column_of_a_wide_table_is_no_feature(tmp_path, column, words, are_labels_first):
-    table = [f"subject_id,time,K,{column}", *(f"{s},2024-06-01 08:00,4,{words[s % 2]}" for s in range(9))]
+    table = [f"subject_id,time,K,{column}", *(f"{s},2024-06-01 08:00,4,{words[s % 2]}" for s in range(12))]
     renames = {"time": "prediction_time", "died": "label"}
     steps = [{"events": table, "is_wide": True}, {"labels": table, "renames": renames}]
     import_texts(tmp_path, ["subject_id,time,code", "1,,Y"])
@@ -259,7 +263,8 @@ def test_a_label_file_with_only_a_placeholder_date_adds_no_label(tmp_path):
     header = "subject_id,prediction_time,label"
     import_texts(tmp_path, ["subject_id,time,code", "1,2024-06-01 06:00,X"], [header, "1,2024-06-01 08:00,1"])
     import_texts(tmp_path, labels=[header, "1,1900-01-01,0"])
-    assert pl.read_parquet(tmp_path / "meds/labels/death").height == 1
+    with pytest.warns(DataWarning, match="1 rows of task death are skipped"):
+        assert len(load_features(tmp_path / "meds", [FeatureSpec(code="X")])) == 1
 
 
 def test_relative_times_may_start_on_a_placeholder_date(tmp_path):
@@ -291,11 +296,11 @@ def test_a_result_of_unknown_time_is_ignored_at_a_large_site(tmp_path, time, sub
         assert not load_features(tmp_path, [FeatureSpec(code="X", mean=5, std=2)])[:, 0, :4].any()
 
 
-def test_a_shared_placeholder_is_refused_at_a_large_site_despite_an_earlier_event(tmp_path):
+def test_a_shared_placeholder_is_ignored_at_a_large_site_despite_an_earlier_event(tmp_path):
     write_large_site(tmp_path, datetime(1983, 3, 3), range(10))
     write_parquet(tmp_path / "data/1.parquet", create_events([(20_001, datetime(1982, 5, 6, 7), "X", 5)]))
-    with pytest.raises(DataMismatchError, match="1983-03-03 in 10 of"):
-        load_features(tmp_path, [FeatureSpec(code="X", mean=5, std=2)])
+    with pytest.warns(DataWarning, match="1983-03-03 in 10 of"):
+        assert not load_features(tmp_path, [FeatureSpec(code="X", mean=5, std=2)])[:, 0, :4].any()
 
 
 def test_a_rare_diagnosis_without_times_follows_its_family(tmp_path):
@@ -389,7 +394,7 @@ def test_a_date_ends_with_its_day_in_records_that_start_in_2000(
 ):
     events = [(s, datetime(2000, 1, 1) + timedelta(interval_days * (s + 1)), "HR", 80) for s in SUBJECTS]
     write_meds(tmp_path, events + [(s, datetime(year, 12, 5), "SHOCK", None) for s in SUBJECTS])
-    events = MedsReader(tmp_path, ReadPolicy(isolates_subjects=isolates_subjects)).read_events()
+    events = read_events(tmp_path, ReadPolicy(isolates_subjects=isolates_subjects))
     assert set(events.filter(code="SHOCK")["time"]) == {datetime(year, 12, 5, 23, 59, 59, 999_999)}
 
 
@@ -410,7 +415,7 @@ def test_an_untimed_baseline_is_kept_only_if_its_times_are_verified(tmp_path):
     assert list_known_subjects(tmp_path, events, 5) == list(range(24))
 
 
-def read_utc_delays(directory, zone_name, months, hours):
+def read_utc_delays(directory, zone_name, months, hours, **lines):
     """Store X in UTC at local `hours`. Return the distinct delays with which the reader makes it known."""
     times = [
         datetime(2024, month, 15, hour, tzinfo=ZoneInfo(zone_name)) for month in months for hour in hours
@@ -425,7 +430,10 @@ def read_utc_delays(directory, zone_name, months, hours):
     (write_meds(directory, events) / "metadata").mkdir()
     standard_offset = int((times[0].utcoffset() - times[0].dst()).total_seconds())
     (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {standard_offset}}}')
-    return set(MedsReader(directory).read_events().filter(code="X")["time"] - events.filter(code="X")["time"])
+    return set(
+        CohortReader(state_rules(directory, **lines)).read_events().filter(code="X")["time"]
+        - events.filter(code="X")["time"]
+    )
 
 
 @pytest.mark.parametrize("months", [[6], [1], range(1, 13)])
@@ -445,7 +453,7 @@ def test_a_summer_date_in_utc_is_unknown_until_it_ends(tmp_path, zone_name, mont
     ],
 )
 def test_a_daily_event_at_23_is_no_summer_date(tmp_path, zone_name, months, hours):
-    assert read_utc_delays(tmp_path, zone_name, months, hours) == {timedelta()}
+    assert read_utc_delays(tmp_path, zone_name, months, hours, time_zone=zone_name) == {timedelta()}
 
 
 @pytest.mark.parametrize("isolates_subjects", [False, True])
@@ -455,26 +463,25 @@ def test_imported_offsets_of_whole_days_may_start_at_any_time(tmp_path, step_hou
     events = ["subject_id,time,code", *(f"{subject},{hour},X" for subject, hour in enumerate(hours))]
     import_texts(tmp_path, events, time_unit="hours")
     import_texts(tmp_path, labels=["subject_id,prediction_time,label", "0,2000-01-09 08:00,1"])
-    times = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()[
-        "time"
-    ]
+    times = read_events(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects))["time"]
     assert times.to_list() == [datetime(2000, 1, 1) + timedelta(hours=hour) for hour in hours]
 
 
-def test_stored_offsets_of_whole_days_may_share_a_late_start(tmp_path):
+def test_stored_offsets_of_whole_days_that_start_late_need_a_rule(tmp_path):
     events = create_events(
         [(s, datetime(2000, 1, day), "X", None) for s in range(9) for day in (5 + s // 7, 8)]
     )
-    assert MedsReader(write_meds(tmp_path, events)).read_events()["time"].equals(events["time"])
+    assert set(read_events(write_meds(tmp_path, events))["time"].dt.hour()) == {23}
+    assert read_events(state_rules(tmp_path, times="relative"))["time"].equals(events["time"])
 
 
-def list_delayed_events(directory, utc_offset_hours, times):
+def list_delayed_events(directory, utc_offset_hours, times, **lines):
     """Store X in UTC at `times`. Return whether the reader delays each of them."""
     times = [time.astimezone(UTC).replace(tzinfo=None) for time in times]
     events = create_events([(subject, time, "X", None) for subject, time in enumerate(times)])
     (write_meds(directory, events) / "metadata").mkdir()
     (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {utc_offset_hours * 3600}}}')
-    return (MedsReader(directory).read_events()["time"] != events["time"]).to_list()
+    return (CohortReader(state_rules(directory, **lines)).read_events()["time"] != events["time"]).to_list()
 
 
 def list_monthly_times(zone_name, hour, day_count):
@@ -487,7 +494,9 @@ def list_monthly_times(zone_name, hour, day_count):
 )
 def test_23_is_a_time_of_day_beside_dates_without_daylight_saving_time(tmp_path, zone_name, offset):
     dates, doses = list_monthly_times(zone_name, 0, 20), list_monthly_times(zone_name, 23, 3)
-    assert list_delayed_events(tmp_path, offset, dates + doses) == [True] * len(dates) + [False] * len(doses)
+    assert list_delayed_events(tmp_path, offset, dates + doses, time_zone=zone_name) == [True] * len(
+        dates
+    ) + [False] * len(doses)
 
 
 def test_a_code_may_have_dates_with_and_without_daylight_saving_time(tmp_path):
@@ -501,7 +510,7 @@ def test_an_imported_offset_shows_that_23_is_a_time_of_day(tmp_path, zone_name, 
     times = [datetime(2024, 6, day, 23, tzinfo=ZoneInfo(zone_name)) for day in range(1, 13)]
     for part in (times[:6], times[6:]):
         import_texts(tmp_path, ["subject_id,time,code", *(f"{time.day},{time},X" for time in part)])
-    events = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()
+    events = read_events(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects))
     assert events["time"].to_list() == [time.astimezone(UTC).replace(tzinfo=None) for time in times]
 
 
@@ -526,14 +535,14 @@ def test_few_subjects_do_not_remove_a_code_that_is_named_like_a_task(
     features = write_state(tmp_path, positive_count)
     with warnings.catch_warnings(record=True, action="always") as records:
         assert load_features(tmp_path, features)[:, 0].any() == is_scored
-    site = load_site_dataset(tmp_path, features=features, tasks=TASKS)
+    site = load_site_dataset(tmp_path, features=features, tasks=TASKS, rules_path=tmp_path / "site.toml")
     assert site.training.features[:][:, 0].any() == is_trained
     assert all("repeats the labels" in str(message) for message in (records[0].message, site.warnings[0]))
 
 
 def test_notes_do_not_repeat_the_labels(tmp_path):
     write_state(tmp_path, 20, [f"note {index}" for index in range(40)])
-    assert not MedsReader(tmp_path).label_codes
+    assert not find_label_repeats(MedsReader(tmp_path), ["death"])
 
 
 @pytest.mark.parametrize(("step_minutes", "date_count"), [(60, 4), (60, 9), (37, 4), (37, 9)])
@@ -548,7 +557,7 @@ def test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end(
     ]
     events += [(subject, times[0], "X", None) for subject in range(date_count)]
     assert list_known_subjects(tmp_path, events) == list(SUBJECTS[date_count:])
-    assert MedsReader(tmp_path).read_events().filter(time=times[0]).height == (60 - date_count) * (
+    assert read_events(tmp_path).filter(time=times[0] + timedelta(days=1)).height == (60 - date_count) * (
         step_minutes == 60
     )
 
@@ -559,7 +568,7 @@ def test_a_series_that_is_split_at_midnight_has_no_stray_date(tmp_path):
     )
     for (day,), part in events.group_by(pl.col("time").dt.day()):
         write_parquet(tmp_path / f"data/day={day}/0.parquet", part)
-    assert MedsReader(tmp_path).read_events()["time"].sort().equals(events["time"].sort())
+    assert CohortReader(tmp_path).read_events()["time"].sort().equals(events["time"].sort())
 
 
 @pytest.mark.parametrize("text", ["0000-00-00", "0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01"])
@@ -582,18 +591,21 @@ def test_a_birth_on_a_placeholder_date_gives_no_age(tmp_path, text):
 def test_dates_in_unix_time_are_no_offsets(tmp_path, isolates_subjects):
     events = ["subject_id,time,code", *(f"{subject},{(19_800 + subject) * 86_400},X" for subject in range(9))]
     import_texts(tmp_path, events, time_unit="seconds")
-    times = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()[
-        "time"
-    ]
+    times = read_events(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects))["time"]
     assert set(times.dt.hour()) == {23}
 
 
 @pytest.mark.parametrize(("admission_count", "last_hour"), [(1, 0), (9, 12)])
-def test_an_admission_at_midnight_keeps_its_first_results(tmp_path, admission_count, last_hour):
-    """One such subject is chance. If the export ends at 00:00, all who came in that hour have one result."""
+def test_an_admission_at_midnight_keeps_its_first_results_if_a_rule_states_times(
+    tmp_path, admission_count, last_hour
+):
     events = [(s, subtract_hours(last_hour + hour), "X", None) for s in SUBJECTS[9:] for hour in range(48)]
     events += [(subject, subtract_hours(12), "X", None) for subject in range(admission_count)]
-    assert list_known_subjects(tmp_path, events) == [*range(admission_count), *SUBJECTS[9:]]
+    assert list_known_subjects(tmp_path, events) == list(SUBJECTS[9:])
+    assert list_known_subjects(state_rules(tmp_path, midnight="time"), events) == [
+        *range(admission_count),
+        *SUBJECTS[9:],
+    ]
 
 
 def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
@@ -604,17 +616,12 @@ def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
     assert features[0, 0, 0] == pytest.approx(2.5, abs=1e-3)
 
 
-def test_one_result_at_midnight_among_times_with_minutes_is_chance(tmp_path):
-    events = [(subject, subtract_hours(12 - subject / 60), "X", None) for subject in SUBJECTS]
-    assert list_known_subjects(tmp_path, events) == list(SUBJECTS)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="hour 24 equals a date as an offset")
-def test_a_daily_offset_is_no_date_beside_hourly_ones(tmp_path):
+def test_a_rule_states_that_daily_offsets_beside_hourly_ones_are_times(tmp_path):
     rows = [f"{s},{hours},Y" for s in range(9) for hours in range(49)]
     rows += [f"{s},{hours},X" for s in range(9) for hours in (0, 24, 48)]
     import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="hours")
-    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {0}
+    events = read_events(state_rules(tmp_path / "meds", time_codes=("X",)))
+    assert set(events.filter(code="X")["time"].dt.hour()) == {0}
 
 
 @pytest.mark.parametrize("unknown_time", [None, datetime(1900, 1, 1, 8)])
@@ -659,7 +666,7 @@ def test_a_timed_label_lacks_the_dates_of_its_day_after_the_offset_is_stated(tmp
 def test_a_whole_day_beside_fractions_of_days_is_unknown_until_it_ends(tmp_path):
     rows = [f"{s},{days},{code}" for s in range(9) for days, code in ((0.31, "Y"), (1.62, "Y"), (1, "X"))]
     import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="days")
-    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}
+    assert set(CohortReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}
 
 
 @pytest.mark.parametrize(("time_unit", "units_per_hour"), [("hours", 1), ("minutes", 60), ("seconds", 3600)])
@@ -669,7 +676,7 @@ def test_an_offset_that_is_rounded_down_to_its_day_is_unknown_until_it_ends(
     rows = [f"{s},{hours * units_per_hour},Y" for s in range(9) for hours in range(49)]
     rows += [f"{s},{hours * units_per_hour},X" for s in range(9) for hours in (0, 24, 48)]
     import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit=time_unit)
-    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}
+    assert set(CohortReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}
 
 
 def test_a_dated_label_keeps_the_previous_day_beside_a_timed_label_of_another_task(tmp_path):

@@ -10,13 +10,13 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import compute_fingerprint, list_tasks, load_dataset, load_site_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
-from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.importing.records import LabelSource
 from mtfed.data.meds.parquet import ParquetReader
-from mtfed.data.meds.reader import MedsReader
 from mtfed.data.meds_writer import write_table
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
@@ -165,35 +165,6 @@ def test_text_columns_may_have_another_type(tmp_path, data_type):
     np.testing.assert_array_equal(load_features(tmp_path), expected)
 
 
-def write_delta_commit(table_directory, version, *actions):
-    (table_directory / "_delta_log").mkdir(exist_ok=True)
-    lines = map(json.dumps, [{"commitInfo": {"operation": "WRITE"}}, *actions])
-    (table_directory / f"_delta_log/{version:020}.json").write_text("\n".join(lines) + "\n")
-
-
-def test_only_the_current_files_of_a_delta_lake_table_are_read(tmp_path):
-    expected, table_directory = load_features(write_meds(tmp_path, EVENTS)), tmp_path / "data"
-    (table_directory / "0.parquet").rename(table_directory / "new 1.parquet")
-    for name in ("superseded", "uncommitted"):
-        EVENTS.with_columns(numeric_value=99.0).write_parquet(table_directory / f"{name}.parquet")
-    old_file, new_file = {"path": "superseded.parquet"}, {"path": "new%201.parquet"}
-    write_delta_commit(table_directory, 0, {"add": old_file})
-    write_delta_commit(table_directory, 1, {"add": new_file}, {"remove": old_file})
-    np.testing.assert_array_equal(load_features(tmp_path), expected)
-
-    (tmp_path / "events.csv").write_text("subject_id,time,code\n9,,AGE")
-    with pytest.raises(DataError, match="is a Delta Lake table"):
-        import_csv([tmp_path / "events.csv"], tmp_path, options=ImportOptions(is_append=True))
-
-    deletion = {"add": {**new_file, "deletionVector": {"cardinality": 1}}}
-    write_delta_commit(table_directory, 2, deletion, {"remove": new_file})
-    with pytest.raises(DataError, match=r"deletion vector; export .* as plain Parquet"):
-        load_features(tmp_path)
-    (table_directory / f"_delta_log/{0:020}.json").unlink()
-    with pytest.raises(DataError, match=r"version 0 .* as plain Parquet"):
-        load_features(tmp_path)
-
-
 def test_every_flipped_bit_of_a_written_footer_is_refused(tmp_path):
     write_table(path := tmp_path / "0.parquet", EVENTS.with_columns(text_value=pl.lit("F")))
     content = path.read_bytes()
@@ -214,45 +185,6 @@ def test_the_columns_of_partition_directories_are_read(tmp_path):
         load_features(tmp_path, [FeatureSpec(code="HR", mean=80, std=10, unit="bpm")])
 
 
-def create_delta_metadata(stored_names):
-    fields = [
-        {"name": name, "metadata": {"delta.columnMapping.physicalName": stored_name}}
-        for name, stored_name in stored_names.items()
-    ]
-    return {
-        "schemaString": json.dumps({"fields": fields}),
-        "configuration": {"delta.columnMapping.mode": "name"},
-    }
-
-
-@pytest.mark.parametrize("is_pruned", [False, True])
-def test_a_delta_lake_table_has_its_mapped_and_partition_columns(tmp_path, is_pruned):
-    expected, table_directory = load_features(write_meds(tmp_path, EVENTS)), tmp_path / "data"
-    names = {name: f"col-{index}" for index, name in enumerate(EVENTS.columns)}
-    stored = (
-        EVENTS.drop("code").rename(names, strict=False).with_columns(numeric_value=0.0)
-    )  # It was dropped.
-    actions = []
-    for index, part in enumerate((stored[:9], stored[9:])):
-        write_parquet(table_directory / f"{index}.parquet", part)
-        actions.append({"add": {"path": f"{index}.parquet", "partitionValues": {names["code"]: "HR"}}})
-    first_actions = [{"metaData": create_delta_metadata(names)}, actions[0]]
-    write_delta_commit(table_directory, 1, actions[1])
-    if is_pruned:
-        text_map = pa.map_(pa.string(), pa.string())
-        schema = pa.schema(
-            {
-                "add": pa.struct({"path": pa.string(), "partitionValues": text_map}),
-                "metaData": pa.struct({"schemaString": pa.string(), "configuration": text_map}),
-            }
-        )
-        path = table_directory / f"_delta_log/{0:020}.checkpoint.parquet"
-        parquet.write_table(pa.Table.from_pylist(first_actions, schema), path)
-    else:
-        write_delta_commit(table_directory, 0, *first_actions)
-    np.testing.assert_array_equal(load_features(tmp_path), expected)
-
-
 @pytest.mark.parametrize("wards", [["MICU"], ["A", "C", "D"], ["MICU", "Med/Surg", "CCU", "ED", "CC"]])
 def test_a_partition_by_ward_states_no_unit(tmp_path, wards):
     features = [FeatureSpec(code="HR", mean=80, std=10, unit="bpm")]
@@ -263,39 +195,6 @@ def test_a_partition_by_ward_states_no_unit(tmp_path, wards):
     np.testing.assert_array_equal(load_features(tmp_path, features), expected)
 
 
-def test_a_link_to_a_delta_lake_partition_has_only_its_current_files(tmp_path):
-    expected, table = load_features(write_meds(tmp_path / "meds", EVENTS)), tmp_path / "lake"
-    names = ["site=a/current.parquet", "site=a/removed.parquet", "site=b/current.parquet"]
-    for index, name in enumerate(names):
-        write_parquet(table / name, EVENTS.drop("code").with_columns(pl.col("numeric_value") + index))
-    commits = [
-        [{"add": {"path": name, "partitionValues": {"code": "HR"}}} for name in names],
-        [{"remove": {"path": names[1]}}],
-    ]
-    (table / "_delta_log").mkdir()
-    for version, actions in enumerate(commits):
-        (table / f"_delta_log/{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
-    (tmp_path / "meds/data").rename(tmp_path / "unused")
-    (tmp_path / "meds/data").symlink_to(table / "site=a")
-    np.testing.assert_array_equal(load_features(tmp_path / "meds"), expected)
-
-
-@pytest.mark.parametrize("is_linked", [False, True])
-def test_a_delta_lake_table_has_the_splits_of_its_partition_values(tmp_path, is_linked):
-    """With column mapping, a file's directory is a random prefix."""
-    table = tmp_path / ("lake" if is_linked else "data")
-    names = {name: name for name in EVENTS.columns} | {"split": "col-9"}
-    actions = [{"metaData": create_delta_metadata(names)}]
-    splits = [(0, "train"), (1, "tuning"), (2, "held_out")]
-    for subject, split in splits:
-        write_parquet(table / f"x{subject}/0.parquet", EVENTS.with_columns(subject_id=subject))
-        actions.append({"add": {"path": f"x{subject}/0.parquet", "partitionValues": {"col-9": split}}})
-    write_delta_commit(table, 0, *actions)
-    if is_linked:
-        (tmp_path / "data").symlink_to(table)
-    assert sorted(MedsReader(tmp_path).read_splits().rows()) == splits
-
-
 @pytest.mark.parametrize(
     "units",
     [["mg/dL", "tablet", "puff", "vial", "ratio", "score"], ["cmH2O", "kPa"], ["mOsm/kg"], ["C", "F"]],
@@ -303,4 +202,4 @@ def test_a_delta_lake_table_has_the_splits_of_its_partition_values(tmp_path, is_
 def test_a_partition_by_unit_may_have_few_common_units(tmp_path, units):
     table = EVENTS.with_columns(unit=np.resize(units, EVENTS.height)).to_arrow()
     parquet.write_to_dataset(table, tmp_path / "data", partition_cols=["unit"])
-    assert set(MedsReader(tmp_path).read_events()["unit"]) == set(units)
+    assert set(CohortReader(tmp_path).read_events()["unit"]) == set(units)

@@ -9,7 +9,6 @@ import pytest
 from mtfed.data.dataset import compute_fingerprint, load_site_dataset
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
-from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
@@ -18,6 +17,7 @@ from tests.data.samples import (
     TASKS,
     create_events,
     create_labels,
+    read_events,
     subtract_hours,
     write_meds,
     write_parquet,
@@ -128,9 +128,6 @@ def test_a_stray_time_does_not_remove_a_family_of_static_codes(tmp_path, subject
     assert load_static_features(tmp_path, subject_count, events)[:, 0, LOG_COUNT].all()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only the other subjects show that a code is not static"
-)
 def test_one_subject_does_not_decide_whether_a_code_is_static(tmp_path):
     events = [(subject, NOW, "HISTORY//A", None) for subject in (998, 999)]
     np.testing.assert_array_equal(*(load_static_features(tmp_path, 30, events[:count]) for count in (1, 2)))
@@ -178,7 +175,7 @@ def read_mapped_events(directory, code, line, policy):
     write_meds(directory, events.with_columns(unit=pl.Series(["umol/L", "mg/dL"])))
     (directory / "metadata").mkdir()
     (directory / "metadata/code_mapping.csv").write_text(f"local_code,unit,code,verified\n{line}\n")
-    return MedsReader(directory, policy).read_events()
+    return read_events(directory, policy)
 
 
 @pytest.mark.parametrize("isolates_subjects", [False, True])

@@ -1,4 +1,4 @@
-"""Directories from Spark that `mtfed data import --append` has changed, in this release or an earlier one."""
+"""Directories from Spark that `mtfed data import --append` changes."""
 
 import polars as pl
 import pytest
@@ -7,7 +7,7 @@ from pyarrow import parquet
 from mtfed.data.features import LAST
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
-from mtfed.protocol.errors import DataError, DataWarning
+from mtfed.protocol.errors import DataError
 from tests.data.samples import NOW, create_events, create_labels, load_features, subtract_hours, write_parquet
 
 EVENTS = create_events([(1, subtract_hours(6), "HR", 90), (2, subtract_hours(6), "HR", 100)])
@@ -36,25 +36,6 @@ def directory(tmp_path):
     write_spark_file(tmp_path / "data", EVENTS[:1])
     write_spark_file(tmp_path / "labels/death", LABELS)
     return tmp_path
-
-
-@pytest.mark.parametrize("name", ["0.parquet", "part-00001-5f2c-c000.snappy.parquet"])
-def test_local_times_that_an_earlier_release_appended_are_read(directory, name):
-    write_parquet(directory / "data" / name, EVENTS[1:])
-    write_zone_record(directory, "null")
-    with pytest.warns(DataWarning, match="Spark"):
-        assert load_features(directory)[:, 0, LAST].tolist() == [1, 2]
-    append_event(directory, "1,2024-06-01 11:00,HR,110")
-    with pytest.warns(DataWarning, match="Spark"):
-        assert load_features(directory)[:, 0, LAST].tolist() == [3, 2]
-
-
-def test_utc_times_that_an_earlier_release_appended_are_read(directory):
-    write_parquet(directory / "data/0.parquet", EVENTS[1:])
-    write_zone_record(directory, 28800)
-    assert load_features(directory)[:, 0, LAST].tolist() == [1, 2]
-    append_event(directory, "1,2024-06-01 19:00+08:00,HR,110")
-    assert load_features(directory)[:, 0, LAST].tolist() == [3, 2]
 
 
 def test_labels_from_spark_are_refused_beside_imported_local_times(tmp_path):

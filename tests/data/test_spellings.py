@@ -2,8 +2,8 @@
 
 import pytest
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.derivation import combine_summaries, derive_features
-from mtfed.data.meds.reader import MedsReader
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.schema import read_features, read_new_features
 from mtfed.data.summary import summarize_site
@@ -82,4 +82,4 @@ def test_a_procedure_and_a_diagnosis_give_two_codes(tmp_path):
 def test_a_mapping_line_covers_the_other_spellings_except_its_target(tmp_path, lines, code, expected):
     (write_meds(tmp_path, [(1, NOW, code, 7)]) / "metadata").mkdir()
     (tmp_path / "metadata/code_mapping.csv").write_text("local_code,code,factor\n" + lines)
-    assert MedsReader(tmp_path).read_events().select("code", "numeric_value").rows() == expected
+    assert CohortReader(tmp_path).read_events().select("code", "numeric_value").rows() == expected

@@ -9,6 +9,7 @@ import polars as pl
 import pytest
 from pyarrow import parquet
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
@@ -45,6 +46,13 @@ def append_rows(directory, events, labels=(), **options):
 def state_offset(directory, hours):
     (directory / "metadata").mkdir(exist_ok=True)
     (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {int(3600 * hours)}}}')
+
+
+def state_rule(directory, line):
+    path = directory / "metadata/rules.toml"
+    path.parent.mkdir(exist_ok=True)
+    text = path.read_text() if path.exists() else "[stated]\n"
+    path.write_text(text.replace("[stated]\n", f"[stated]\n{line}\n"))
 
 
 def get_midnight(day):
@@ -110,6 +118,8 @@ def check_random_history(tmp_path, seed, hours):
             append_rows(directory, list_rows(new_events), list_rows(new_labels), **options)
         if index == statement_index:
             state_offset(directory, hours)
+            if not hours:  # Some zones of that offset are ahead of it in January.
+                state_rule(directory, 'time_zone = "Europe/London"')
         events, labels = events | new_events, labels | new_labels
 
     stored = [pl.read_parquet(path)["numeric_value"].to_list() for path in (directory / "data").iterdir()]
@@ -180,48 +190,7 @@ def test_another_result_of_a_date_in_utc_needs_an_option(tmp_path):
     with pytest.raises(DataError, match="--dated-results"):
         append_rows(directory, [(1, DAYS[1], "DATED", 60)])
     append_rows(directory, [(1, DAYS[1], "DATED", 60)], dated_results="add")
-    assert sorted(MedsReader(directory).read_events()["numeric_value"]) == [40, 50, 60]
-
-
-@pytest.mark.parametrize("hours", [-8, 8])
-def test_an_append_repairs_a_result_that_an_earlier_release_stored_twice(tmp_path, hours):
-    events = [(1, convert_cell(DAYS[1], offset, is_end=True), "DATED", 50 + offset) for offset in (0, hours)]
-    state_offset(directory := write_meds(tmp_path / "meds", events), hours)
-    append_rows(directory, [(1, DAYS[1], "DATED", 50 + hours)], dated_results="replace")
-    assert MedsReader(directory).read_events()["numeric_value"].to_list() == [50 + hours]
-
-
-def test_an_unrecorded_date_of_a_label_is_recorded_when_it_is_appended_again(tmp_path):
-    events = [(1, convert_cell(cell, 0, is_end=True), *rest) for _, cell, *rest in EVENTS]
-    labels = {"task_dated": create_labels([(1, get_midnight(DAYS[2]), True)])}
-    state_offset(directory := write_meds(tmp_path / "meds", events, labels), 8)
-    (directory / "metadata/dataset.json").write_text('{"etl_name": "mtfed"}')
-    append_rows(directory, [], [(1, DAYS[2], "task_dated", 1)])
-    assert list_known_codes(directory) == [[False, True]]
-
-
-def test_the_record_of_dates_is_ignored_after_another_tool_changes_the_rows(tmp_path):
-    labels = [(1, day, "task_dated", 1) for day in DAYS[2:4]]
-    append_rows(directory := tmp_path / "meds", EVENTS, labels)
-    path = directory / "labels/task_dated/0.parquet"
-    parquet.write_table(parquet.read_table(path).slice(0, 1), path)
-    state_offset(directory, -8)
-    assert list_known_codes(directory) == [[True, True]]
-
-
-def test_a_winter_date_ends_in_utc_if_the_first_import_was_in_londons_summer(tmp_path):
-    append_rows(directory := tmp_path / "meds", [(1, "2023-07-01 09:10+01:00", "TIMED", 40)])
-    (directory / "metadata/import.json").write_text('{"format_version": 1, "utc_offset_seconds": 3600}')
-    append_rows(directory, EVENTS)
-    assert MedsReader(directory).read_events()["time"].max() == convert_cell(DAYS[1], 0, is_end=True)
-
-
-def test_a_label_at_a_summer_midnight_keeps_the_previous_day(tmp_path):
-    events = [(1, datetime(2024, 7, 5, 20, 10), "TIMED", 40), (1, date(2024, 7, 5), "DATED", 50)]
-    labels = [(1, datetime(2024, 7, 6, hour), "task_timed", 1) for hour in (6, 7, 8)]
-    append_rows(directory := tmp_path / "meds", events, labels)
-    state_offset(directory, -8)
-    assert list_known_codes(directory) == [[True, False], [True, True], [True, True]]
+    assert sorted(CohortReader(directory).read_events()["numeric_value"]) == [40, 50, 60]
 
 
 @pytest.mark.parametrize("hours", [-8, 8])
@@ -254,14 +223,6 @@ def test_a_partition_has_the_dates_at_the_stated_offset(tmp_path):
     assert list_known_codes(tmp_path / "cohort/test") == [[True, False], [True, True]] * 20
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an unrecorded 00:00 UTC equals a date")
-def test_another_tools_label_at_midnight_in_utc_lacks_the_dates_of_its_local_day(tmp_path):
-    events = [(1, convert_cell(cell, 0, is_end=True), *rest) for _, cell, *rest in EVENTS]
-    labels = {"task_timed": create_labels([(1, get_midnight(DAYS[2]), True)])}
-    state_offset(write_meds(tmp_path, events, labels), -8)
-    assert list_known_codes(tmp_path) == [[True, False]]
-
-
 def test_a_dated_label_in_summer_lacks_the_first_hour_of_its_day(tmp_path):
     append_rows(directory := tmp_path / "meds", [(2, *EVENTS[0][1:]), EVENTS[1]])
     state_offset(directory, -8)
@@ -270,14 +231,6 @@ def test_a_dated_label_in_summer_lacks_the_first_hour_of_its_day(tmp_path):
     assert list_known_codes(directory) == [[False, True]]
 
 
-def test_an_offset_of_one_hour_is_stated_by_editing_only_its_number(tmp_path):
-    append_rows(directory := tmp_path / "meds", EVENTS)
-    path = directory / "metadata/import.json"
-    path.write_text(path.read_text().replace(": 0", ": 3600"))
-    assert MedsReader(directory).read_events()["time"].max() == convert_cell(DAYS[1], 1, is_end=True)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the two rows equal two hourly labels")
 def test_the_start_of_a_day_that_an_earlier_release_stored_twice_is_corrected(tmp_path):
     rows = [(1, convert_cell(DAYS[2], hours, is_end=False), False) for hours in (0, -8)]
     directory = write_meds(tmp_path / "meds", EVENTS[:1], {"task_dated": create_labels(rows)})
@@ -286,12 +239,11 @@ def test_the_start_of_a_day_that_an_earlier_release_stored_twice_is_corrected(tm
     assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals a daily result at 08:00")
 def test_a_date_that_was_imported_as_midnight_in_utc_stays_a_date_after_the_offset_is_stated(tmp_path):
     events = [(s, get_midnight(DAYS[1]), "DATED", 50) for s in range(30)]
     append_rows(directory := tmp_path / "meds", [EVENTS[0], *events])
     state_offset(directory, 8)
-    times = MedsReader(directory).read_events().filter(code="DATED")["time"]
+    times = CohortReader(directory).read_events().filter(code="DATED")["time"]
     assert times.min() >= convert_cell(DAYS[1], 8, is_end=True)
 
 
@@ -302,7 +254,7 @@ def test_a_code_with_dates_in_utc_that_repeats_the_labels_is_no_feature(tmp_path
     append_rows(directory := tmp_path / "meds", EVENTS + rows)
     state_offset(directory, hours)
     append_rows(directory, [], rows, prediction_date=prediction_date)
-    assert "task_dated" not in MedsReader(directory).read_events()["code"]
+    assert "task_dated" not in CohortReader(directory).read_events()["code"]
 
 
 def test_a_task_without_values_has_no_type_under_an_offset(tmp_path):
@@ -311,9 +263,8 @@ def test_a_task_without_values_has_no_type_under_an_offset(tmp_path):
     assert MedsReader(tmp_path).infer_task_type("task_timed") is None
 
 
-@pytest.mark.parametrize("cell", [DAYS[2], get_midnight(DAYS[2])])
-def test_another_tools_copy_of_an_imported_label_is_the_same_row(tmp_path, cell):
-    append_rows(directory := tmp_path / "meds", EVENTS, [(1, cell, "task_mixed", 1)])
+def test_another_tools_copy_of_an_imported_label_is_the_same_row(tmp_path):
+    append_rows(directory := tmp_path / "meds", EVENTS, [(1, DAYS[2], "task_mixed", 1)])
     state_offset(directory, 8)
     expected, path = list_known_codes(directory), directory / "labels/task_mixed/0.parquet"
     pl.read_parquet(path).write_parquet(path.with_stem("1"))
@@ -336,25 +287,48 @@ def test_a_label_on_the_date_of_birth_has_the_birth(tmp_path, hours):
     assert load_dataset(directory, features=features, tasks=TASKS).features[0][0].any()
 
 
-def test_a_dated_label_does_not_replace_another_tools_label_at_midnight_in_utc(tmp_path):
-    labels = {"task_mixed": create_labels([(1, get_midnight(DAYS[2]), False)])}
-    state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
-    append_rows(directory, [], [(1, DAYS[2], "task_mixed", 1)])
-    assert MedsReader(directory).read_labels("task_mixed", "binary")["label"].to_list() == [1, 0]
-
-
 def test_a_daily_code_at_midnight_in_utc_that_repeats_the_labels_is_no_feature(tmp_path):
     rows = [(s, day, "task_dated", (s + day.day) % 2) for s in range(30) for day in DAYS]
     events = create_events([EVENTS[0], *((s, get_midnight(day), *rest) for s, day, *rest in rows)])
     events = events.with_columns(pl.col("time").dt.replace_time_zone("UTC"))
     state_offset(directory := write_meds(tmp_path / "meds", events, {}), -5)
     append_rows(directory, [], rows, prediction_date="end")
-    assert "task_dated" not in MedsReader(directory).read_events()["code"]
+    assert "task_dated" not in CohortReader(directory).read_events()["code"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals the other tool's label at 08:00")
 def test_an_unrecorded_date_of_a_label_is_corrected_in_another_tools_directory(tmp_path):
     labels = {"task_dated": create_labels([(1, get_midnight(DAYS[2]), False)])}
     state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
     append_rows(directory, [], [(1, DAYS[2], "task_dated", 1)])
     assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
+
+
+@pytest.mark.parametrize(("hours", "expected"), [(-8, [True, False]), (8, [False, True])])
+def test_another_tools_label_at_midnight_in_utc_uses_nothing_that_either_reading_lacks(
+    tmp_path, hours, expected
+):
+    """It may be a date or a time. The earlier of the two applies."""
+    append_rows(directory := tmp_path / "meds", EVENTS)
+    write_parquet(
+        directory / "labels/task_timed/0.parquet", create_labels([(1, get_midnight(DAYS[2]), True)])
+    )
+    state_offset(directory, hours)
+    assert list_known_codes(directory) == [expected]
+
+
+def test_a_dated_label_does_not_replace_a_label_whose_midnight_in_utc_is_stated_as_a_time(tmp_path):
+    labels = {"task_mixed": create_labels([(1, get_midnight(DAYS[2]), False)])}
+    state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
+    state_rule(directory, 'label_midnight = "time"')
+    append_rows(directory, [], [(1, DAYS[2], "task_mixed", 1)])
+    assert sorted(MedsReader(directory).read_labels("task_mixed", "binary")["label"]) == [0, 1]
+
+
+@pytest.mark.parametrize(("line", "expected"), [("", False), ('time_zone = "America/Los_Angeles"', True)])
+def test_a_label_at_a_summer_midnight_has_the_previous_day_if_the_zone_is_stated(tmp_path, line, expected):
+    events = [(1, datetime(2024, 7, 5, 20, 10), "TIMED", 40), (1, date(2024, 7, 5), "DATED", 50)]
+    labels = [(1, datetime(2024, 7, 6, hour), "task_timed", 1) for hour in (6, 7, 8)]
+    append_rows(directory := tmp_path / "meds", events, labels)
+    state_offset(directory, -8)
+    state_rule(directory, line)
+    assert list_known_codes(directory) == [[True, False], [True, expected], [True, True]]

@@ -7,7 +7,15 @@ from mtfed.data.dataset import load_site_dataset
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
-from tests.data.samples import NOW, TASKS, create_labels, load_features, subtract_hours, write_meds
+from tests.data.samples import (
+    NOW,
+    TASKS,
+    create_labels,
+    load_features,
+    state_rules,
+    subtract_hours,
+    write_meds,
+)
 
 SUBJECTS = range(200)
 STAYS = np.random.default_rng(0).lognormal(1, 1, len(SUBJECTS))
@@ -76,15 +84,18 @@ def test_a_strong_static_predictor_is_a_feature(tmp_path, values, labels):
 
 
 @pytest.mark.parametrize("decimal_count", [0, 1])
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals an outcome with entry errors")
-def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature(tmp_path, decimal_count):
+def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature_once_it_is_stated(
+    tmp_path, decimal_count
+):
     generator = np.random.default_rng(0)
     weeks = generator.uniform(24, 42, 2000)
     is_long_stay = weeks + generator.logistic(0, 0.8, len(weeks)) < 33
     events = [(s, None, "WEEKS", value) for s, value in enumerate(weeks.round(decimal_count))]
     labels = create_labels([(s, NOW, bool(label)) for s, label in enumerate(is_long_stay)])
     write_meds(tmp_path, events, {"death": labels})
-    assert not is_refused(tmp_path, [FeatureSpec(code="WEEKS", mean=33, std=5)])
+    features = [FeatureSpec(code="WEEKS", mean=33, std=5)]
+    assert is_refused(tmp_path, features)
+    assert not is_refused(state_rules(tmp_path, static_codes=("WEEKS",)), features)
 
 
 @pytest.mark.parametrize(("survivor_codes", "death_code", "rare_code"), [((1, 3, 6), 20, 50), ((0,), 1, 2)])

@@ -5,11 +5,11 @@ import warnings
 import polars as pl
 import pytest
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.meds.reader import MedsReader
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError
 from tests.data.samples import (
@@ -41,7 +41,7 @@ def import_results(tmp_path, cells, mapping=None):
 
 
 def read_results(directory):
-    return MedsReader(directory).read_events().select("subject_id", "code", "numeric_value").rows()
+    return CohortReader(directory).read_events().select("subject_id", "code", "numeric_value").rows()
 
 
 @pytest.mark.parametrize(
@@ -95,7 +95,7 @@ def test_different_results_give_different_features(tmp_path, cells):
             [(0, "X", None), (1, "X", None)],
         ),
         (["a" * 128, "a" * 129], "", [(0, "X", None), (1, "X", None), (0, "X//" + "A" * 128, None)]),
-        (["yes", "no", "None"], "", [(0, "X", 1), (1, "X", 0), (2, "X", None)]),
+        (["yes", "no", "None"], "", [(0, "X", 1), (1, "X", 0), (2, "X", None), (2, "X//NONE", None)]),
         (["97.5 F", "104F", "99 deg F"], "", [(0, "X", 97.5), (1, "X", 104), (2, "X", 99)]),
         (["4C", "12F"], "X,\nX//4C,BED", [(0, "BED", None)]),
         (["16/10"], "X,BP,7.5", [(0, "BP", 120), (0, "BP//SECOND_VALUE", 75)]),
@@ -123,7 +123,11 @@ def write_texts(directory, texts, mapping=""):
 def test_a_new_schema_reads_stored_words_as_numbers(tmp_path, texts):
     directory = write_texts(tmp_path / "parquet", texts)
     features = derive_features(directory)
-    assert features == (FeatureSpec(code="X", mean=0.5, std=0.5, unit="yes/no"),)
+    assert features == (
+        FeatureSpec(
+            code="X", mean=0.5, std=0.5, unit="yes/no", kind="flag", is_static=False, minimum=0, maximum=1
+        ),
+    )
     imported = load_features(import_results(tmp_path, texts), features)
     assert load_features(directory, features)[:, 0, 0].tolist() == imported[:, 0, 0].tolist() == [1, -1]
 
@@ -202,7 +206,6 @@ def test_a_negative_flag_is_no_occurrence_before_or_after_the_first_positive(tmp
 def test_verified_values_do_not_change_an_imported_flag(tmp_path, spec, cell):
     directory = import_results(tmp_path, [cell] * 2)
     expected = load_features(directory, [spec])
-    (directory / "metadata/exports.json").unlink()
     (directory / "metadata/code_mapping.csv").write_text("local_code,code,verified\nX,X,yes\n")
     assert (load_features(directory, [spec]) == expected).all()
 
@@ -243,7 +246,9 @@ def test_stored_words_are_no_quantities_after_the_first_measurement(tmp_path):
         (1, "X//NEGATIVE", None),
     ]
     assert read_results(directory) == expected
-    assert not load_features(directory, [FeatureSpec(code="X", mean=0.2, std=0.3)])[:, 0, 0].any()
+    assert not load_features(directory, [FeatureSpec(code="X", mean=0.2, std=0.3, kind="measurement")])[
+        :, 0, 0
+    ].any()
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ PARTS = ("all", "training", "validation", "budget")
 """All rows, a site's two parts, and the training rows of a site with a privacy budget."""
 
 
-def read_results(directory, part, **site_options):
+def read_results(directory, part):
     """Return the arrays of `part` by name. `directory` has meds/ and features.csv."""
     arguments = {"features": read_features(directory / "features.csv"), "tasks": TASKS}
     with warnings.catch_warnings():
@@ -30,7 +30,7 @@ def read_results(directory, part, **site_options):
             dataset = load_dataset(directory / "meds", **arguments)
         else:
             policy = ReadPolicy(isolates_subjects=part == "budget")
-            site = load_site_dataset(directory / "meds", policy=policy, **arguments, **site_options)
+            site = load_site_dataset(directory / "meds", policy=policy, **arguments)
             dataset = site.validation if part == "validation" else site.training
     return {
         "subject_ids": dataset.subject_ids,

@@ -98,7 +98,10 @@ def test_commands_lead_from_csv_files_to_sites(tmp_path):
     output = run_data_command("import", events, "--output-directory", tmp_path / "meds", *options)
     assert "value read as its bound: 50" in output
     assert "[red]death" in output
-    assert run_data_command("schema", tmp_path / "meds") == "code,mean,std\n[b]HR,24.5,14.43\n"
+    assert (
+        run_data_command("schema", tmp_path / "meds")
+        == "code,mean,std,kind,static\n[b]HR,24.5,14.43,measurement,yes\n"
+    )
     output = run_data_command(
         "partition", tmp_path / "meds", "--output-directory", tmp_path / "out", "--sites", 2, "--json"
     )

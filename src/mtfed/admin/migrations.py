@@ -1,6 +1,7 @@
 """The part of `mtfed admin apply` that changes the features or the encoder."""
 
 import asyncio
+import operator
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -40,7 +41,10 @@ async def plan_model_change(
     removed = [feature.code for feature in definition.features if feature not in pairs]
     rescaled = [new.code for old, new in pairs.items() if (old.mean, old.std) != (new.mean, new.std)]
     changed_units = [new.code for old, new in pairs.items() if old.unit != new.unit]
+    get_meaning = operator.attrgetter("kind", "is_static", "minimum", "maximum")
+    reinterpreted = [new.code for old, new in pairs.items() if get_meaning(old) != get_meaning(new)]
     changes = {"Added": added, "Removed": removed, "Rescaled": rescaled, "Changed the unit of": changed_units}
+    changes["Changed the kind, static or range of"] = reinterpreted
     descriptions = [f"{verb} codes: {format_names(codes)}." for verb, codes in changes.items() if codes]
     if list(target_indexes.values()) != sorted(target_indexes.values()):
         descriptions.append("The order of the codes changes.")
@@ -55,7 +59,7 @@ async def plan_model_change(
         f"Each site downloads {len(planned.step):,} bytes."
     )
     warnings = list(_list_warnings(planned, removed, rescaled)) if model.heads else []
-    if model.heads and not warnings:
+    if model.heads and not (warnings or reinterpreted):
         descriptions.append("Predictions are preserved.")
     return ModelChange(step=planned.step, descriptions=descriptions, warnings=warnings)
 

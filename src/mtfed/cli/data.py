@@ -15,6 +15,7 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
+from mtfed.data.rules.records import RULES_FILE, CodeRules, DataRules, read_rules
 from mtfed.data.schema import DEFAULT_CODE_COUNT, format_features, write_features
 from mtfed.protocol.base import format_json
 from mtfed.storage.files import write_atomically
@@ -112,6 +113,31 @@ def _print_next_step(output_directory: Path, site_count: int) -> None:
     scenario = shlex.quote(str(output_directory / "scenario.toml"))
     print_line(f"Wrote {site_count} sites and a test set to {output_directory}. To train on them:")
     print_line(f"  mtfed simulate {scenario} --output-directory run")
+
+
+@app.command("prepare")
+def prepare_data(
+    directory: MedsArgument,
+    output: Annotated[
+        Path | None, typer.Option(help="The rules file to create or extend, for a read-only directory.")
+    ] = None,
+    accept: Annotated[
+        bool,
+        typer.Option("--accept", help="State every proposal, so that it applies under a privacy budget."),
+    ] = False,
+) -> None:
+    """Propose the rules for reading another tool's MEDS directory, and store them in metadata/rules.toml."""
+    from mtfed.data.legacy import resolve_directory
+    from mtfed.data.preparation import prepare_directory
+
+    prepare_directory(resolve_directory(directory), path := output or directory / RULES_FILE, accepts=accept)
+    rules = read_rules(path) or DataRules()
+    counts = {
+        name: len({code for section in (rules.stated, *rules.proposed) for code in getattr(section, name)})
+        for name in CodeRules.__struct_fields__
+    }
+    print_table(["rule", "codes"], ([name, count] for name, count in counts.items() if count))
+    print_line(f"Review {path}. A rule under [stated] overrides a proposal.")
 
 
 @app.command("summarize")

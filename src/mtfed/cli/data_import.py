@@ -1,4 +1,4 @@
-"""`mtfed data import`: converting CSV exports to MEDS."""
+"""`mtfed data import`: converting CSV and Parquet exports to MEDS."""
 
 import os
 from pathlib import Path
@@ -23,14 +23,15 @@ def import_data(
     events: Annotated[
         list[Path] | None,
         typer.Argument(
-            help="CSV files with columns subject_id, time, code, and optionally numeric_value, unit."
+            help="CSV or Parquet files with columns subject_id, time, code, and optionally "
+            "numeric_value and unit."
         ),
     ] = None,
     labels: Annotated[
         list[str] | None,
         typer.Option(
             metavar="TASK=FILE",
-            help="A CSV file with columns subject_id, prediction_time and label. Without TASK=, the task is "
+            help="A file with columns subject_id, prediction_time and label. Without TASK=, the task is "
             "in a task column, or is the file's name. Repeatable.",
         ),
     ] = None,
@@ -45,7 +46,18 @@ def import_data(
     ] = None,
     rename: Annotated[
         list[str] | None,
-        typer.Option(metavar="OLD=NEW", help="Read a column under another name: MRN=subject_id. Repeatable."),
+        typer.Option(
+            metavar="COLUMN=ROLE",
+            help="Give a column another name or a role, as in MRN=subject_id or issued=known_time, or ignore "
+            "it with COLUMN=. The answer is stored. Repeatable.",
+        ),
+    ] = None,
+    status: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="VALUE=include|exclude",
+            help="Whether the rows with this value in a status column count. It is stored. Repeatable.",
+        ),
     ] = None,
     encoding: Annotated[str, typer.Option(help="The files' encoding, such as gb18030 or utf-16.")] = "utf-8",
     date_order: Annotated[
@@ -77,12 +89,18 @@ def import_data(
     wide: Annotated[
         bool, typer.Option("--wide", help="An event file without a code column has one column per code.")
     ] = False,
+    static: Annotated[
+        bool,
+        typer.Option(
+            "--static", help="An event file without a time column is known before every prediction."
+        ),
+    ] = False,
     literal_quotes: Annotated[
         bool, typer.Option("--literal-quotes", help="The files quote no cell, so a quotation mark is text.")
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Convert CSV exports of events and labels to a MEDS directory."""
+    """Convert CSV or Parquet exports of events and labels to a MEDS directory."""
     from mtfed.data.importing.importer import import_csv
 
     if not (events or (append and (labels or mapping))):
@@ -90,6 +108,11 @@ def import_data(
     if malformed := [entry for entry in rename or [] if "=" not in entry]:
         raise typer.BadParameter(f"{malformed[0]!r} is not of the form OLD=NEW", param_hint="--rename")
     renames = dict(entry.rsplit("=", 1) for entry in rename or [])
+    answers = [entry.rpartition("=") for entry in status or []]
+    for value, separator, answer in answers:
+        if not value or answer not in ("include", "exclude"):
+            message = f"{value + separator + answer!r} is not of the form VALUE=include or VALUE=exclude"
+            raise typer.BadParameter(message, param_hint="--status")
     options = ImportOptions(
         is_append=append,
         encoding=encoding,
@@ -98,6 +121,8 @@ def import_data(
         time_unit=time_unit,
         prediction_date=prediction_date,
         renames=renames,
+        statuses={value: answer == "include" for value, _, answer in answers},
+        is_static=static,
         is_wide=wide,
         has_literal_quotes=literal_quotes,
         similar_identifiers=similar_identifiers,
@@ -133,6 +158,11 @@ def _parse_label_source(entry: str) -> LabelSource:
 def _print_import_summary(summary: ImportSummary) -> None:
     for file in summary.files:
         print_line(f"{file.path}: {file.imported_row_count:,} rows imported, {file.empty_row_count:,} empty")
+        if file.column_roles:
+            roles = ", ".join(f"{name!r} as {role}" for name, role in file.column_roles.items())
+            print_line(f"  read {roles}")
+        if file.unused_columns:
+            print_line(f"  unused columns: {', '.join(map(repr, file.unused_columns))}")
         for description, diagnostic in file.diagnostics.items():
             example = f"first on line {diagnostic.first_line}: {diagnostic.example[:60]!r}"
             print_line(f"  {description}: {diagnostic.row_count:,} ({example})")

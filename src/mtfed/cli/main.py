@@ -13,6 +13,7 @@ from mtfed.cli import (
     admin,
     coordinator,
     data,
+    data_changes,
     data_import,
     history,
     load,
@@ -40,6 +41,8 @@ app.add_typer(coordinator.app, name="coordinator")
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
 data.app.command("import")(data_import.import_data)
+data.app.command("undo")(data_changes.undo_import)
+data.app.command("remove")(data_changes.remove_subjects)
 app.add_typer(data.app, name="data")
 app.add_typer(load.app, name="load")
 app.command("status")(status.show_status)

@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -31,6 +32,17 @@ EncoderOption = Annotated[
     str | None, typer.Option(help="The custom encoder that may be imported, as package.module:factory.")
 ]
 
+RulesOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--rules",
+        help="The rules by which to read the data, from `mtfed data prepare --output`.",
+        show_default="those of the export and the directory",
+        exists=True,
+        dir_okay=False,
+    ),
+]
+
 METRIC_TITLES = {
     "auroc": "AUROC",
     "auprc": "AUPRC",
@@ -47,13 +59,14 @@ def evaluate_export(
     split: SplitOption = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
+    rules_path: RulesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Score an exported version against the labels of a MEDS dataset."""
     from mtfed.data.meds.directory import TRAIN_SPLIT
     from mtfed.data.meds.reader import MedsReader
 
-    with _open_predictor(model_directory, device, permit_encoder) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder, rules_path) as predictor:
         metrics = predictor.evaluate(data_directory, tasks=tasks or (), split=split)
     if split is None and TRAIN_SPLIT in MedsReader(data_directory).read_splits()["split"]:
         print_warning("the scores include the train split; if the model was trained on it, set --split")
@@ -114,13 +127,14 @@ def write_predictions(
     ] = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
+    rules_path: RulesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write an exported version's predictions for a MEDS dataset."""
     from mtfed.model.inference.prediction_files import check_thresholds
 
     thresholds = dict(map(_parse_threshold, threshold_texts or ()))
-    with _open_predictor(model_directory, device, permit_encoder) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder, rules_path) as predictor:
         check_thresholds(thresholds, predictor.binary_tasks)
         predictions = predictor.predict(data_directory, tasks=tasks or (), split=split, index_path=index_path)
         paths = predictor.write_predictions(predictions, output_directory, thresholds=thresholds)
@@ -130,6 +144,7 @@ def write_predictions(
                 "version": predictor.version,
                 "model_hash": predictor.model_hash,
                 "prediction_count": predictions.height,
+                "suspect_prediction_count": predictions["is_input_suspect"].sum(),
                 "stale_tasks": [name for name in predictor.stale_tasks if not tasks or name in tasks],
                 "untrained_tasks": predictor.untrained_tasks,
                 "recalibrated_tasks": [
@@ -143,6 +158,10 @@ def write_predictions(
     print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{suffix}:")
     for path in paths:
         print_line(f"  {path}")
+    if suspect_count := predictions["is_input_suspect"].sum():
+        print_line(
+            f"{suspect_count:,} of them have is_input_suspect; the column input_warning has the cause."
+        )
 
 
 def _parse_threshold(text: str) -> tuple[str, float]:
@@ -163,10 +182,11 @@ def recalibrate_export(
     ] = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
+    rules_path: RulesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Copy an export, shifting each head so that its mean prediction equals this dataset's prevalence."""
-    with _open_predictor(model_directory, device, permit_encoder) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder, rules_path) as predictor:
         recalibrations = predictor.recalibrate(
             data_directory, output_directory, tasks=tasks or (), split=split
         )
@@ -201,13 +221,16 @@ def print_warnings() -> Iterator[None]:
 
 @contextmanager
 def _open_predictor(
-    model_directory: Path, device: str, permitted_encoder: str | None
+    model_directory: Path, device: str, permitted_encoder: str | None, rules_path: Path | None
 ) -> Iterator["Predictor"]:
     """Load an export, with progress bars and with its warnings in the commands' format."""
+    from mtfed.data.rules.records import read_rules
     from mtfed.model.inference.export import check_encoder_is_permitted, load_export
     from mtfed.model.inference.prediction import Predictor
 
     with print_warnings(), show_progress() as report_progress:
         export = load_export(model_directory)
         check_encoder_is_permitted(export, permitted_encoder)
+        if rules_path:
+            export = replace(export, rules=read_rules(rules_path))
         yield Predictor(export, device=device, report_progress=report_progress)

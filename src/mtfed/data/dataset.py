@@ -8,18 +8,26 @@ import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.features.arrays import Dataset, Features, SiteDataset
 from mtfed.data.features.cache import read_cache, write_cache
 from mtfed.data.labels.scale import find_misscaled_tasks
+from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
+from mtfed.data.rules.records import RULES_FILE, DataRules
+from mtfed.data.rules.selection import apply_model_rules, read_directory_rules
 from mtfed.protocol.base import T, encode, hash_bytes
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError, DataWarning
+from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, MissingRulesError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.storage.files import translate_write_errors
+
+if TYPE_CHECKING:
+    from mtfed.data.assembly import EventObserver
+    from mtfed.data.meds.reader import MedsReader
 
 __all__ = [
     "Dataset",
@@ -41,16 +49,26 @@ def load_site_dataset(
     features: Sequence[FeatureSpec],
     tasks: Mapping[str, TaskSettings],
     cache_directory: Path | None = None,
+    rules_path: Path | None = None,
     policy: ReadPolicy = UNRESTRICTED,
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
-    With `cache_directory`, which holds one dataset, the events are a read-only memory map.
+    With `cache_directory`, which holds one dataset, the events are a read-only memory map. `rules_path` is
+    the file in which the site keeps the rules that it proposes for another tool's events.
     """
-    dataset = _load_consistently(
-        directory, lambda: _load_through_cache(directory, features, tasks, cache_directory, policy), policy
+    directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
+    dataset = _load_by_stored_rules(
+        directory,
+        lambda: _load_through_cache(directory, features, tasks, cache_directory, rules_path, policy),
+        policy,
     )
-    return replace(dataset, training=_add_label_units(dataset.training, directory))
+    rules = read_directory_rules(directory, rules_path)
+    return replace(
+        dataset,
+        training=_add_label_units(dataset.training, directory),
+        rules=DataRules(stated=rules.stated, proposed=() if policy.isolates_subjects else rules.proposed),
+    )
 
 
 def _load_through_cache(
@@ -58,21 +76,33 @@ def _load_through_cache(
     features: Sequence[FeatureSpec],
     tasks: Mapping[str, TaskSettings],
     cache_directory: Path | None,
+    rules_path: Path | None,
     policy: ReadPolicy,
 ) -> SiteDataset:
     task_types, fingerprint = (
         _select_task_types(directory, tasks, policy),
         compute_fingerprint(directory, policy),
     )
-    key = hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, features, task_types, policy]))
-    if cache_directory and (cached := read_cache(cache_directory, key)):
+
+    def compute_key(rules: DataRules) -> str:
+        return hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, features, task_types, policy, rules]))
+
+    rules = read_directory_rules(directory, rules_path)
+    if cache_directory and (cached := read_cache(cache_directory, compute_key(rules))):
         return cached
     from mtfed.data.assembly import assemble_site_dataset
+    from mtfed.data.meds.reader import MedsReader
+    from mtfed.data.preparation import prepare_directory
 
     if cache_directory is not None:
         with translate_write_errors(cache_directory):
             cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    dataset = assemble_site_dataset(directory, features, task_types, cache_directory, policy)
+    survey = None
+    if rules_path and not policy.isolates_subjects:
+        survey = prepare_directory(directory, rules_path, policy)
+        rules = read_directory_rules(directory, rules_path)
+    reader, key = MedsReader(directory, policy, rules, cache_directory), compute_key(rules)
+    dataset = assemble_site_dataset(reader, features, task_types, survey)
     if cache_directory is None:
         return dataset
     write_cache(cache_directory, key, dataset)
@@ -87,18 +117,30 @@ def load_dataset(
     split: str | None = None,
     policy: ReadPolicy = UNRESTRICTED,
     includes_unknown_labels: bool = False,
+    rules: DataRules | None = None,
+    observe_events: "EventObserver | None" = None,
 ) -> Dataset:
     """Load the rows of `split`, or all rows, for those of `tasks` that have labels.
 
-    With `includes_unknown_labels`, a row of a label file whose value is null is loaded too.
+    With `includes_unknown_labels`, a row of a label file whose value is null is loaded too. `rules` are
+    those by which the model's training data was read. `observe_events` gets each result of `annotate_events`.
     """
     from mtfed.data.assembly import assemble_dataset
 
+    directory = resolve_directory(directory, policy=policy)
+
     def load_rows() -> Dataset:
         task_types = _select_task_types(directory, tasks, policy)
-        return assemble_dataset(directory, features, task_types, split, policy, includes_unknown_labels)
+        return assemble_dataset(
+            _open_reader(directory, policy, rules),
+            features,
+            task_types,
+            split,
+            includes_unknown_labels,
+            observe_events,
+        )
 
-    dataset = _load_consistently(directory, load_rows, policy)
+    dataset = _load_by_stored_rules(directory, load_rows, policy)
     dataset = _add_label_units(dataset, directory)
     for task, message in find_misscaled_tasks(dataset, tasks).items():
         warnings.warn(f"task {task}: {message}", DataWarning, stacklevel=2)
@@ -111,6 +153,8 @@ def load_unlabelled_dataset(
     features: Sequence[FeatureSpec],
     index_path: Path | None = None,
     split: str | None = None,
+    rules: DataRules | None = None,
+    observe_events: "EventObserver | None" = None,
 ) -> Dataset:
     """Load rows to score, without labels.
 
@@ -119,12 +163,40 @@ def load_unlabelled_dataset(
     """
     from mtfed.data.assembly import assemble_unlabelled_dataset
 
-    return _load_consistently(
-        directory, lambda: assemble_unlabelled_dataset(directory, features, index_path, split)
+    directory = resolve_directory(directory)
+    return _load_by_stored_rules(
+        directory,
+        lambda: assemble_unlabelled_dataset(
+            _open_reader(directory, UNRESTRICTED, rules), features, index_path, split, observe_events
+        ),
     )
 
 
-def _load_consistently(directory: Path, load_data: Callable[[], T], policy: ReadPolicy = UNRESTRICTED) -> T:
+def _open_reader(directory: Path, policy: ReadPolicy, model_rules: DataRules | None) -> "MedsReader":
+    from mtfed.data.meds.reader import MedsReader
+
+    return MedsReader(directory, policy, apply_model_rules(read_directory_rules(directory), model_rules))
+
+
+def _load_by_stored_rules(
+    directory: Path, load_data: Callable[[], T], policy: ReadPolicy = UNRESTRICTED
+) -> T:
+    """If the default rules would misread another tool's `directory`, first store proposals in it."""
+    try:
+        return _load_consistently(directory, load_data, policy)
+    except MissingRulesError as error:
+        if policy.isolates_subjects:
+            raise
+        from mtfed.data.preparation import prepare_directory
+
+        try:
+            prepare_directory(directory, directory / RULES_FILE, policy)
+        except (ConfigurationError, StorageError, OSError):
+            raise error from None
+    return _load_consistently(directory, load_data, policy)
+
+
+def _load_consistently(directory: Path, load_data: Callable[[], T], policy: ReadPolicy) -> T:
     """Repeat `load_data` if a file of `directory` changes meanwhile, so that no result mixes two states."""
     for _ in range(_ATTEMPT_COUNT):
         fingerprint = compute_fingerprint(directory, policy)

@@ -2,41 +2,47 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
 import polars as pl
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.inspection.findings import format_codes
-from mtfed.data.meds.directory import MAPPING_FILE
-from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
-from mtfed.data.rules.units import (
+from mtfed.data.inspection.ranges import (
     estimate_lower_quartile,
     is_other_scale,
     is_small_factor,
     is_unambiguous_unit,
     keeps_lower_quartile,
 )
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.scaling import estimate_scaling, round_scaling
 from mtfed.data.schema import DEFAULT_CODE_COUNT, MAXIMUM_CODE_COUNT
 from mtfed.data.summary import (
     MINIMUM_VALUE_SUBJECT_COUNT,
     CodeStatistics,
+    CodeSummary,
     SiteSummary,
     ValueSummary,
     find_common_unit,
 )
 from mtfed.data.vocabulary import get_family_prefix, select_spellings
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.definition import FeatureKind, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, DataError
 
 _ADDITIONAL_CODE_COUNT = 192
 _MINIMUM_PREVALENCE = 0.005
 _IMPOSSIBLE_RATIO = 50
 """Means that differ by more than this contradict the unit that both sites state."""
+_RANGE_DISTANCE = 30
+"""In std. It excludes a pH of 735 and a temperature of 0, but no real extreme."""
+_RANGE_VARIATION_LIMIT = 0.35
+_KIND_ORDER: tuple[FeatureKind, ...] = ("score", "measurement", "flag", "category", "occurrence")
 
 _Scaling = tuple[float, float, str | None]
 """A mean, a std and their unit."""
@@ -56,7 +62,15 @@ def derive_features(
         code: (*estimate_scaling(table["numeric_value"].to_numpy()), find_common_unit(table))
         for code, table in statistics.iterate_values(codes)
     }
-    return _create_features(codes, scalings)
+    return tuple(
+        _create_feature(
+            code,
+            scalings.get(code),
+            statistics.propose_kind(code, has_scaling=code in scalings),
+            statistics.propose_static(code),
+        )
+        for code in sorted(codes)
+    )
 
 
 def combine_summaries(
@@ -69,6 +83,7 @@ def combine_summaries(
     subject_counts: Counter[str] = Counter()
     value_counts: Counter[str] = Counter()
     values: dict[str, dict[str, ValueSummary]] = defaultdict(dict)
+    entries: dict[str, list[CodeSummary]] = defaultdict(list)
     spelling_counts: Counter[str] = Counter()
     for summary in summaries.values():
         spelling_counts.update({code: entry.subject_count for code, entry in summary.codes.items()})
@@ -76,8 +91,9 @@ def combine_summaries(
     for name, summary in summaries.items():
         for spelling, entry in summary.codes.items():
             subject_counts[code := spellings[spelling]] += entry.subject_count
+            entries[code].append(entry)
             if entry.values:
-                # A summary of release 0.3.1 or earlier lists each spelling.
+                # An old summary lists each spelling.
                 values[code][f"{name} ({spelling})" if name in values[code] else name] = entry.values
                 value_counts[code] += entry.values.subject_count
     # The sums leave out the sites with few such subjects, so no minimum prevalence applies to them.
@@ -93,9 +109,23 @@ def combine_summaries(
             f"no site has {format_codes(rare_codes)} in the {MINIMUM_VALUE_SUBJECT_COUNT} subjects that a "
             "mean needs; give each measurement among them a mean and std, or its values are ignored"
         )
-    return _create_features(
-        codes, {code: _pool_values(code, values[code], report_warning) for code in codes if code in values}
+    return tuple(
+        _create_feature(
+            code,
+            _pool_values(code, values[code], report_warning) if code in values else None,
+            _pool_kinds(entries[code]),
+            flags.pop() if len(flags := {entry.is_static for entry in entries[code]}) == 1 else None,
+        )
+        for code in sorted(codes)
     )
+
+
+def _pool_kinds(entries: Sequence[CodeSummary]) -> FeatureKind | None:
+    """Return the first kind of `_KIND_ORDER` that a site has, or None if it does not suit every site."""
+    kinds = {entry.kind for entry in entries if entry.values} or {entry.kind for entry in entries}
+    kind = next((kind for kind in _KIND_ORDER if kind in kinds), None)
+    has_empty_events = kind == "measurement" and any(entry.kind == "occurrence" for entry in entries)
+    return None if None in kinds or has_empty_events else kind
 
 
 def select_codes(
@@ -211,9 +241,18 @@ def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> b
     return is_other_scale(high.mean / low.mean, variation, subject_count)
 
 
-def _create_features(codes: Collection[str], scalings: Mapping[str, _Scaling]) -> tuple[FeatureSpec, ...]:
-    specs = {
-        code: FeatureSpec(code=code, mean=mean, std=std, unit=unit or UNSET)
-        for code, (mean, std, unit) in scalings.items()
-    }
-    return tuple(specs.get(code) or FeatureSpec(code=code) for code in sorted(codes))
+def _create_feature(
+    code: str, scaling: _Scaling | None, kind: FeatureKind | None, is_static: bool | None
+) -> FeatureSpec:
+    spec = FeatureSpec(code=code, kind=kind or UNSET, is_static=UNSET if is_static is None else is_static)
+    if scaling is None:
+        return spec
+    mean, std, unit = scaling
+    spec = replace(spec, mean=mean, std=std, unit=unit or UNSET)
+    if kind == "flag":
+        return replace(spec, minimum=0.0, maximum=1.0) if 0 <= mean <= 1 else replace(spec, kind=UNSET)
+    # A skewed quantity has real values at any distance, so it gets no range.
+    if kind == "measurement" and std <= _RANGE_VARIATION_LIMIT * mean:
+        low, high = (float(f"{mean + sign * _RANGE_DISTANCE * std:.3g}") for sign in (-1, 1))
+        return replace(spec, minimum=max(low, 0.0), maximum=high) if low < mean < high else spec
+    return spec

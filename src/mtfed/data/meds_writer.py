@@ -12,15 +12,17 @@ import polars as pl
 import pyarrow as pa
 from pyarrow import parquet
 
-from mtfed.data.labels.dates import DATE_FLAG_COLUMN, encode_date_flags
 from mtfed.data.meds import directory as layout
-from mtfed.data.meds.import_records import ETL_NAME
 from mtfed.data.meds.parquet import insert_footer_checksum
 from mtfed.storage.files import translate_write_errors
 
+ETL_NAME = "mtfed"
 MEDS_VERSION = "0.4.1"
 
 _ROW_KEY = ["subject_id", "prediction_time"]
+_DELTA_COLUMNS = ("local_time", "known_time", "source_line")
+"""They are nearly sorted. The columns of MEDS keep the encodings that every reader knows."""
+_DELTA_TYPES = (pl.Datetime("us"), pl.Int64)
 _COLUMN_TYPES = {
     "code": pa.string(),
     "split": pa.string(),
@@ -37,14 +39,22 @@ def write_table(
     footer_entries: Mapping[bytes, bytes] = {},
 ) -> None:
     """Write each column with its type in `column_types`, if that type can hold all of its values."""
-    footer_entries = {**footer_entries, **encode_date_flags(table)}
-    table = table.drop(DATE_FLAG_COLUMN, strict=False)
     content = table.to_arrow()
     columns = {name: _cast_column(name, content[name], column_types.get(name)) for name in table.columns}
     with translate_write_errors(path):
         path.parent.mkdir(parents=True, exist_ok=True)
         content = pa.table(columns, metadata=footer_entries or None)
-        parquet.write_table(content, path, compression="zstd", write_page_checksum=True)
+        encodings = {
+            name: "DELTA_BINARY_PACKED" for name in _DELTA_COLUMNS if table.schema.get(name) in _DELTA_TYPES
+        }
+        parquet.write_table(
+            content,
+            path,
+            compression="zstd",
+            write_page_checksum=True,
+            use_dictionary=[name for name in table.columns if name not in encodings] if encodings else True,
+            column_encoding=encodings or None,
+        )
         with path.open("r+b") as file:
             insert_footer_checksum(file)
 

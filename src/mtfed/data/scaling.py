@@ -3,8 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-SENTINELS = (-1, -9, -99, -999, -9999, 999, 9999, 99999, 999999)
-_SENTINEL_DISTANCE = 20
+FILLER_NUMBERS = (99999.0, 999999.0, 9999999.0, 99999999.0, 999999999.0)
+LOWEST_POSITIVE_SENTINEL = 999.0
+SENTINELS = (-1.0, -9.0, -99.0, -999.0, -9999.0, LOWEST_POSITIVE_SENTINEL, 9999.0, *FILLER_NUMBERS)
+SENTINEL_DISTANCE = 20
 """In std. A real glucose of 999 mg/dL is nearer."""
 
 
@@ -28,19 +30,9 @@ def clip_outliers(values: NDArray[np.floating]) -> NDArray[np.float64]:
     return np.clip(result, lowest, highest) if highest > lowest else result
 
 
-def list_sentinels(mean: float, std: float, factor: float, offset: float) -> list[float]:
-    """List the codes for "missing", after their conversion, that a quantity with this scaling cannot have."""
-    values = (sentinel * factor + offset for sentinel in SENTINELS)
-    return [
-        value
-        for value in values
-        if (value < 0 and mean >= std) or abs(value - mean) > _SENTINEL_DISTANCE * std
-    ]
-
-
 def mark_sentinels(values: NDArray[np.floating]) -> NDArray[np.bool_]:
     """Mark the usual codes for "missing", such as -1 and 9999, unless other values surround them."""
-    is_sentinel = np.isin(values, SENTINELS)
+    is_sentinel = np.isin(values, np.array(SENTINELS, values.dtype))
     if is_sentinel.all():
         return ~is_sentinel
     lowest, highest = np.quantile(values[~is_sentinel], [0.01, 0.99])

@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import get_args
 
 from msgspec import UNSET
 
@@ -14,13 +15,27 @@ from mtfed.data.sources.csv.decimal_marks import DecimalMarkResolver
 from mtfed.data.sources.csv.numbers import parse_number
 from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.vocabulary import normalize_spelling
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.definition import FeatureKind, FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 from mtfed.storage.files import write_atomically
 
 COLUMNS = ("code", "mean", "std")
-_UNIT_COLUMNS = ("unit", "units")
+_OPTIONAL_COLUMNS = {
+    "unit": ("unit", "units"),
+    "kind": ("kind",),
+    "static": ("static", "is_static"),
+    "minimum": ("minimum",),
+    "maximum": ("maximum",),
+}
+"""The accepted names of each."""
+_NUMBER_COLUMNS = ("mean", "std", "minimum", "maximum")
+_KINDS: tuple[FeatureKind, ...] = get_args(FeatureKind)
+_KINDS_WITHOUT_VALUE = ("category", "occurrence")
+_STATIC_CELLS = {
+    **dict.fromkeys(("yes", "y", "true", "1", "1.0", "wahr", "vrai", "是"), True),
+    **dict.fromkeys(("no", "n", "false", "0", "0.0", "falsch", "faux", "否"), False),
+}
 DEFAULT_CODE_COUNT = 64
 MAXIMUM_CODE_COUNT = 4096
 
@@ -40,7 +55,9 @@ class NumberColumns:
 
     def __init__(self, table: CsvTable) -> None:
         self._path = table.path
-        self._resolver = DecimalMarkResolver(table, None, "write a fourth decimal, or no grouping mark")
+        self._resolver = DecimalMarkResolver(
+            table.path, table.separator, None, "write a fourth decimal, or no grouping mark"
+        )
         self._rows: dict[int, list[Readings[float]]] = {}
 
     def add_row(self, line_number: int, cells: Mapping[str, str]) -> None:
@@ -82,11 +99,17 @@ def unescape_code(cell: str) -> str:
 def read_features(path: Path, *, refuses_free_text: bool = False) -> tuple[FeatureSpec, ...]:
     """Read features.csv, or raise `DataError`. The row order is the model's feature order."""
     line_numbers: dict[str, int] = {}
-    units: dict[str, str] = {}
+    rows: dict[str, dict[str, str]] = {}
     with open_table(path, COLUMNS) as (table, _):
         numbers = NumberColumns(table)
-        unit_column = next((name for name in _UNIT_COLUMNS if table.find_column(name) is not None), None)
-        for line_number, row in read_rows(table, [*COLUMNS, *filter(None, [unit_column])]):
+        columns = {
+            column: name
+            for column, names in _OPTIONAL_COLUMNS.items()
+            for name in names[::-1]
+            if table.find_column(name) is not None
+        }
+        for line_number, row in read_rows(table, [*COLUMNS, *columns.values()]):
+            row |= {column: row.get(columns.get(column, ""), "") for column in _OPTIONAL_COLUMNS}
             code, location = unescape_code(row["code"]), f"{path}, line {line_number}"
             if not code:
                 raise DataError(f"{location}: the code is empty")
@@ -98,25 +121,58 @@ def read_features(path: Path, *, refuses_free_text: bool = False) -> tuple[Featu
                 raise DataError(f"{location}: code {code!r} is already on line {line_numbers[code]}")
             if len(line_numbers) == MAXIMUM_CODE_COUNT:
                 raise DataError(f"{path} has more than {MAXIMUM_CODE_COUNT} codes")
-            numbers.add_row(line_number, {name: row[name] for name in COLUMNS[1:]})
-            units[code] = " ".join(unescape_code(row.get(unit_column or "", "")).split())
-            line_numbers[code] = line_number
+            numbers.add_row(line_number, {name: row[name] for name in _NUMBER_COLUMNS})
+            rows[code], line_numbers[code] = row, line_number
     if not line_numbers:
         raise DataError(f"{path} lists no code")
-    scalings = numbers.resolve_rows()
-    features = []
-    for code, line_number in line_numbers.items():
-        mean, std = scalings[line_number]
-        if (mean is None) != (std is None) or (std is not None and std <= 0):
-            raise DataError(
-                f"{path}, line {line_number}: code {code!r} has mean {mean} and std {std}; "
-                "give a mean and a positive std, or leave both empty for a code without a value"
-            )
-        unit = units[code] if mean is not None and normalize_unit(units[code]) else UNSET
-        features.append(FeatureSpec(code=code, mean=mean, std=std, unit=unit))
+    number_rows = numbers.resolve_rows()
+    features = [
+        _create_feature(
+            f"{path}, line {line_number}: code {code!r}", code, rows[code], number_rows[line_number]
+        )
+        for code, line_number in line_numbers.items()
+    ]
     if refuses_free_text and code == row["code"] and _ends_with_free_text(features):
         raise DataError(f"{location}: {code!r} is not a code; delete the line, or write '{code}")
     return tuple(features)
+
+
+def _create_feature(
+    location: str, code: str, row: Mapping[str, str], numbers: Sequence[float | None]
+) -> FeatureSpec:
+    mean, std, minimum, maximum = numbers
+    if (mean is None) != (std is None) or (std is not None and std <= 0):
+        raise DataError(
+            f"{location} has mean {mean} and std {std}; "
+            "give a mean and a positive std, or leave both empty for a code without a value"
+        )
+    kind_cell, static_cell = (
+        "" if row[name].lower() in MISSING_MARKERS else row[name].lower() for name in ("kind", "static")
+    )
+    if (kind := next((name for name in _KINDS if name == kind_cell), None)) is None and kind_cell:
+        raise DataError(f"{location} has kind {row['kind']!r}; it must be {', '.join(_KINDS)} or empty")
+    if kind and (kind in _KINDS_WITHOUT_VALUE) != (mean is None):
+        raise DataError(
+            f"{location} has kind {kind}, which {'needs a' if mean is None else 'has no'} mean and std"
+        )
+    if static_cell and static_cell not in _STATIC_CELLS:
+        raise DataError(f"{location} has static {row['static']!r}; it must be yes, no or empty")
+    limits = [number for number in (minimum, mean, maximum) if number is not None]
+    if limits != sorted(limits) or (limits and mean is None):
+        raise DataError(
+            f"{location} has minimum {minimum} and maximum {maximum}, which must enclose its mean, {mean}"
+        )
+    unit = " ".join(unescape_code(row["unit"]).split())
+    return FeatureSpec(
+        code=code,
+        mean=mean,
+        std=std,
+        unit=unit if mean is not None and normalize_unit(unit) else UNSET,
+        kind=kind or UNSET,
+        is_static=_STATIC_CELLS.get(static_cell, UNSET),
+        minimum=UNSET if minimum is None else minimum,
+        maximum=UNSET if maximum is None else maximum,
+    )
 
 
 def _ends_with_free_text(features: Sequence[FeatureSpec]) -> bool:
@@ -147,13 +203,27 @@ def read_new_features(path: Path, stored_features: Sequence[FeatureSpec] = ()) -
 
 
 def format_features(features: Sequence[FeatureSpec]) -> str:
+    """Omit each optional column that is empty."""
+    rows = [
+        {
+            "code": _escape_code(
+                spec.code, is_footer=spec is features[-1] and _ends_with_free_text(features)
+            ),
+            "mean": spec.mean,
+            "std": spec.std,
+            "unit": _escape_cell(spec.unit or ""),
+            "kind": spec.kind or "",
+            "static": "" if spec.is_static is UNSET else "yes" if spec.is_static else "no",
+            "minimum": "" if spec.minimum is UNSET else spec.minimum,
+            "maximum": "" if spec.maximum is UNSET else spec.maximum,
+        }
+        for spec in features
+    ]
+    columns = [*COLUMNS, *(name for name in _OPTIONAL_COLUMNS if any(row[name] != "" for row in rows))]
     text = io.StringIO()
-    writer = csv.writer(text, lineterminator="\n")
-    column_count = len(COLUMNS) + any(spec.unit for spec in features)
-    writer.writerow((*COLUMNS, "unit")[:column_count])
-    for spec in features:
-        code = _escape_code(spec.code, is_footer=spec is features[-1] and _ends_with_free_text(features))
-        writer.writerow((code, spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count])
+    writer = csv.DictWriter(text, columns, extrasaction="ignore", lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(rows)
     return text.getvalue()
 
 

@@ -1,5 +1,6 @@
 """Comparing codes: which spellings are equal, and which local codes only resemble one of the schema."""
 
+import functools
 import re
 import unicodedata
 from collections import Counter, defaultdict
@@ -7,6 +8,8 @@ from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
 
 _ICD_DOT = re.compile(r"(?:(?<=[a-z]\d\w)|(?<=\d\d))\.(?=\w)")
+_FLOAT_SUFFIX = re.compile(r"(?<=\d{4})\.0$")
+_SPREADSHEET_DATE = re.compile(r"(\d{1,4})[-/.](\d\d?)[-/.](\d{1,4})", re.ASCII)
 _ICD_CODE = re.compile(r"icd|(?<![^\W_])[a-z]\d\w\.\w{1,4}$")
 _ICD9_PROCEDURE = re.compile(r"(?<![^\W_])\d\d\.\d\d?(?!\d)")
 _PROCEDURE_PREFIX = re.compile(
@@ -18,14 +21,25 @@ def normalize_code(code: str) -> str:
     return unicodedata.normalize("NFKC", code).strip().casefold()
 
 
+@functools.lru_cache(maxsize=1 << 17)
 def normalize_spelling(code: str) -> str:
     """Return a key that is equal for the codes of one feature. It ignores case, separators and an ICD dot."""
-    key = normalize_code(code)
+    key = _restore_number(normalize_code(code))
     # Unless the prefix does, only the dot tells the ICD-9 procedure 96.04 from the diagnosis 960.4.
     procedure = _ICD9_PROCEDURE.search(key)
     if _ICD_CODE.search(key) and (not procedure or _PROCEDURE_PREFIX.search(key[: procedure.start()])):
         key = _ICD_DOT.sub("", key)
     return re.sub(r"[\s_/:]+", " ", key)
+
+
+def _restore_number(key: str) -> str:
+    """Undo what a spreadsheet does to a numeric code: 50912.0 is 50912, and 7/1/1751 is the LOINC 1751-7."""
+    if key[-1:].isdigit() and (match := _SPREADSHEET_DATE.fullmatch(key)):
+        year, *others = sorted(map(int, match.groups()), reverse=True)
+        digits = (int(digit) * (2 - index % 2) for index, digit in enumerate(reversed(str(year))))
+        if year >= 1000 and others == [-sum(digit // 10 + digit % 10 for digit in digits) % 10, 1]:
+            return f"{year}-{others[0]}"
+    return _FLOAT_SUFFIX.sub("", key) if key.endswith(".0") else key
 
 
 def select_spellings(counts: Mapping[str, int]) -> dict[str, str]:

@@ -32,6 +32,10 @@ class DataMismatchError(DataError):
         self.reason = reason
 
 
+class MissingRulesError(DataMismatchError):
+    """A dataset would be misread, unless rules are proposed for it."""
+
+
 class DataWarning(UserWarning):
     """A small part of a dataset is defective. The message must not leave the site."""
 

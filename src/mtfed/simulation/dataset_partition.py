@@ -8,10 +8,11 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from mtfed.data.cohort import CohortReader
 from mtfed.data.derivation import derive_features
+from mtfed.data.labels.rows import DATE_FLAG_COLUMN, ROW_KEY, compute_feature_times
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.identifiers import read_original_identifiers
-from mtfed.data.meds.reader import EVENT_SCHEMA, MedsReader
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata, write_table
 from mtfed.data.output import (
     SITES_DIRECTORY,
@@ -20,8 +21,9 @@ from mtfed.data.output import (
     stage_output,
     write_federation_files,
 )
-from mtfed.data.rules.utc_dates import localize_tables
+from mtfed.data.rules.calendar import is_midnight, is_placeholder_date
 from mtfed.data.schema import DEFAULT_CODE_COUNT
+from mtfed.data.store.facts import EXACT
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -60,7 +62,8 @@ def partition_dataset(
     are divided among sites of heavy-tailed size, each of which keeps the labels of only some tasks. With
     `is_uniform`, the sites have equal sizes and keep every task and the tuning split.
     """
-    reader = MedsReader(directory)
+    cohort = CohortReader(directory)
+    reader = cohort.reader
     task_names = layout.list_tasks(directory)
     if unknown_tasks := [task for task in omitted_tasks if task not in task_names]:
         raise ConfigurationError(
@@ -88,9 +91,8 @@ def partition_dataset(
         write_federation_files(
             staging_directory, name=directory.resolve().name, seed=seed, features=features, tasks=tasks
         )
-        events = pl.concat([EVENT_SCHEMA.to_frame(), *reader.iterate_events()])
-        events, labels = localize_tables(events, labels, reader.date_zone)
-        events = events.drop("unit").join(site_indexes, on="subject_id", maintain_order="left")
+        events, labels = _convert_times(cohort, labels)
+        events = events.join(site_indexes, on="subject_id", maintain_order="left")
         site_events = events.partition_by("site_index", as_dict=True)
         for index in (*range(site_count), _TEST_INDEX):
             is_test = index == _TEST_INDEX
@@ -115,6 +117,24 @@ def partition_dataset(
             summary.label_counts[name] = {task: table.height for task, table in tables.items()}
             report_progress("Writing sites", len(summary.subject_counts), site_count + 1)
     return summary
+
+
+def _convert_times(
+    cohort: CohortReader, labels: Mapping[str, pl.DataFrame]
+) -> tuple[pl.DataFrame, dict[str, pl.DataFrame]]:
+    """Return the events and the labels with the times of their features, which a site reads literally."""
+    events, time = cohort.read_events(), pl.col("time")
+    dated = [table.filter(DATE_FLAG_COLUMN) for table in labels.values() if DATE_FLAG_COLUMN in table]
+    if dated:  # A subject of a site has only one timeline.
+        has_dated_row = pl.col("subject_id").is_in(pl.concat(dated)["subject_id"].implode())
+        events = events.with_columns(time=pl.when(has_dated_row).then("early_time").otherwise(time))
+    time_kind = pl.when(is_midnight(time) | is_placeholder_date(time)).then(pl.lit(EXACT))
+    return events.select("subject_id", time, "code", "numeric_value", time_kind=time_kind), {
+        task: table.with_columns(compute_feature_times(table, cohort.reader.zones)).unique(
+            ROW_KEY, keep="last", maintain_order=True
+        )
+        for task, table in labels.items()
+    }
 
 
 def _assign_subjects(

@@ -16,7 +16,7 @@ The bins are: over 30 days, 1 to 30 days, 8 to 24 hours, and under 8 hours befor
 MEDS records age as the time of a `MEDS_BIRTH` event, so channels 0 to 3 of that code hold the age.
 """
 
-FEATURE_FORMAT_VERSION = 4
+FEATURE_FORMAT_VERSION = 5
 VALUE_LIMIT = 5.0
 BIRTH_CODE = "MEDS_BIRTH"
 AGE_MEAN_YEARS = 50.0

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.rules.records import DataRules
 
 Features = EventFeatures | NDArray[np.float32]
 """`features[rows]` is [row_count, code_count, CHANNEL_COUNT], as described in `mtfed.data.features`."""
@@ -50,6 +51,8 @@ class SiteDataset:
     validation: Dataset
     warnings: tuple[str, ...] = ()
     """Defects of the data that do not prevent training. They describe patients and must stay at the site."""
+    rules: DataRules | None = None
+    """The rules by which the events were read, which the site's export includes."""
 
     @classmethod
     def split_at(

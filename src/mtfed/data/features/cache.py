@@ -25,7 +25,7 @@ from mtfed.data.features.channels import EventArrays
 from mtfed.data.features.event_table import BLOCK_SIZE, EventFeatures, EventTable
 from mtfed.protocol.base import Buffer, Count, Digest, Struct, decode, encode
 from mtfed.protocol.errors import FormatError
-from mtfed.storage.files import create_directory, write_atomically
+from mtfed.storage.files import create_directory, remove_path, translate_write_errors, write_atomically
 
 _FILE_NAME = "features.cache"
 _LENGTH_SIZE = 8
@@ -79,6 +79,17 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
         for path in cache_directory.glob(".*.tmp"):  # A killed writer leaves its patient data there.
             path.unlink()
         write_atomically(cache_directory / _FILE_NAME, _append_checksum(iterate_content()))
+
+
+def clear_cache(cache_directory: Path) -> None:
+    """Delete all patient data in `cache_directory`. A running site keeps its memory map until it reloads."""
+    with (
+        translate_write_errors(cache_directory),
+        contextlib.suppress(FileNotFoundError),
+        _lock_cache(cache_directory),
+    ):
+        for path in cache_directory.iterdir():
+            remove_path(path)
 
 
 def _concatenate_keys(parts: Sequence[Dataset | EventFeatures]) -> list[NDArray[Any]]:

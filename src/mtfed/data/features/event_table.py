@@ -62,7 +62,7 @@ class EventFeatures:
     table: EventTable
     subject_ids: NDArray[np.int64]
     prediction_times: NDArray[np.datetime64]
-    """Both refer to `table`. A `DateAlignment` makes them differ from those of the `Dataset`."""
+    """Both refer to `table`. `Timelines` make them differ from those of the `Dataset`."""
 
     @property
     def shape(self) -> tuple[int, int, int]:

@@ -1,14 +1,14 @@
-"""Building an `EventTable` from events in any order, with an external sort.
+"""Building an `EventTable` from frames that have all events of their subjects.
 
-Events are distributed to buckets by subject, and the buckets are sorted one at a time. Memory therefore
-does not grow with the event count. The temporary files have no name, so a crash leaves no patient data.
+Each frame is sorted and appended to temporary files, so memory does not grow with the event count. The files
+have no name, so a crash leaves no patient data.
 """
 
 import contextlib
 import math
 import mmap
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -22,18 +22,8 @@ from mtfed.data.features.event_table import EventTable
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.storage.files import translate_write_errors
 
-BUCKET_EVENT_COUNT = 2_000_000
 SPOOL_SIZE = 2**25
 """An array of more bytes than this moves from memory to a temporary file."""
-
-_EVENT_TYPES = {
-    "subject_id": np.int64,
-    "code_index": np.uint16,
-    "time": np.int64,
-    "numeric_value": np.float32,
-    "has_verified_time": np.bool_,
-}
-_EVENT_RECORD = np.dtype(list(_EVENT_TYPES.items()))
 
 
 class _SpooledArray(contextlib.AbstractContextManager["_SpooledArray"]):
@@ -49,32 +39,25 @@ class _SpooledArray(contextlib.AbstractContextManager["_SpooledArray"]):
         with contextlib.suppress(OSError):  # After a failed write, closing repeats the error.
             self._file.close()
 
-    def append_items(self, items: NDArray[Any]) -> range:
-        """Return the indexes of the appended `items`."""
+    def append_items(self, items: NDArray[Any]) -> None:
         with translate_write_errors(self._directory or Path("$TMPDIR")):
             self._file.write(items.astype(self._data_type, copy=False).tobytes())
             self._file.flush()
         self.length += len(items)
-        return range(self.length - len(items), self.length)
-
-    def read_items(self, indexes: range) -> NDArray[Any]:
-        self._file.seek(indexes.start * self._data_type.itemsize)
-        return np.frombuffer(self._file.read(len(indexes) * self._data_type.itemsize), self._data_type)
 
     def load_array(self) -> NDArray[Any]:
         """Return all items. The `base` of a large result is a memory map."""
         if self.length * self._data_type.itemsize <= SPOOL_SIZE:
-            return self.read_items(range(self.length))
+            self._file.seek(0)
+            return np.frombuffer(self._file.read(), self._data_type)
         memory_map = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ)
         return np.ndarray(self.length, self._data_type, buffer=memory_map)
 
 
 class EventTableBuilder(contextlib.ExitStack):
-    """Collects up to `event_count` events. The table remains valid after the builder is closed."""
+    """Collects events. The table remains valid after the builder is closed."""
 
-    def __init__(
-        self, features: Sequence[FeatureSpec], event_count: int, temporary_directory: Path | None
-    ) -> None:
+    def __init__(self, features: Sequence[FeatureSpec], temporary_directory: Path | None) -> None:
         super().__init__()
 
         def create_array(data_type: DTypeLike) -> _SpooledArray:
@@ -83,56 +66,28 @@ class EventTableBuilder(contextlib.ExitStack):
         self._is_birth = np.array([spec.code == BIRTH_CODE for spec in features], np.bool_)
         self._means = np.array([spec.mean for spec in features], np.float64)
         self._stds = np.array([spec.std for spec in features], np.float64)
-        self._buckets: list[list[range]] = [[] for _ in range(event_count // BUCKET_EVENT_COUNT + 1)]
-        self._unsorted_events = create_array(_EVENT_RECORD)
         self._subject_ids, self._series_offsets = create_array(np.int64), create_array(np.int64)
         self._code_indexes, self._event_offsets = create_array(np.uint16), create_array(np.int64)
         self._times, self._values = create_array(np.int64), create_array(np.float32)
         self._checkpoints = create_array(np.float64)
 
     def add_events(self, events: pl.DataFrame) -> None:
-        """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`.
-
-        The column `has_verified_time` is optional.
-        """
+        """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`, in any order."""
         table = events.select(
             "subject_id",
             "code_index",
             pl.col("time").cast(pl.Int64).fill_null(STATIC_TIME),
             pl.col("numeric_value").fill_null(math.nan),
-            has_verified_time=pl.lit(events.get_column("has_verified_time", default=False)),
-            bucket=pl.col("subject_id").hash() % len(self._buckets),
         )
-        for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
-            self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
-
-    def build_table(
-        self,
-        is_ignored: pl.Expr | None = None,
-        convert_time: Callable[[pl.Expr, pl.Expr], pl.Expr] | None = None,
-    ) -> EventTable:
-        """Sort the events, without those that `is_ignored` selects by the columns of `add_events`.
-
-        `convert_time` gets each remaining event's time and whether it is a birth, and returns its new time.
-        """
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
         is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
-        time = pl.when(pl.col("time") != STATIC_TIME).then("time").cast(pl.Datetime("us"))
         # Only the occurrence of a code without a scaling is a feature, and "no" is not an occurrence.
-        is_indicator = pl.col("code_index").is_in(np.flatnonzero(np.isnan(self._means)).tolist())
+        is_indicator = pl.lit(pl.Series(np.isnan(self._means))).gather(pl.col("code_index"))
         is_negative = is_indicator & (pl.col("numeric_value") == 0)
-        is_birth = pl.col("code_index").is_in(np.flatnonzero(self._is_birth).tolist())
-        for ranges in filter(None, self._buckets):
-            records = np.concatenate([self._unsorted_events.read_items(indexes) for indexes in ranges])
-            events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
-            if is_ignored is not None:
-                events = events.remove(events.with_columns(time=time).select(is_ignored).to_series())
-            if convert_time is not None:
-                events = events.with_columns(
-                    time=convert_time(time, is_birth).cast(pl.Int64).fill_null(STATIC_TIME)
-                )
-            events = events.drop("has_verified_time")
-            self._append_series(events.sort(events.columns).filter(~is_repeat & ~is_negative))
+        if table.height:
+            self._append_series(table.sort(table.columns).filter(~is_repeat & ~is_negative))
+
+    def build_table(self) -> EventTable:
         self._series_offsets.append_items(np.array([self._code_indexes.length]))
         self._event_offsets.append_items(np.array([self._times.length]))
         subject_ids, series_offsets = self._subject_ids.load_array(), self._series_offsets.load_array()

@@ -1,32 +1,39 @@
-"""Importing event and label CSV files into a new or an existing MEDS directory."""
+"""Importing tables of events and labels into a new or an existing MEDS directory, as one batch."""
 
-import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
 import polars as pl
+from msgspec.structs import replace
 
-from mtfed.data.assembly import VALIDATION_FRACTION, hash_subjects
-from mtfed.data.importing.events import EventImporter
-from mtfed.data.importing.exports import ExportHistory
-from mtfed.data.importing.labels import LabelImporter
+from mtfed.data.importing.event_keys import EventDescriber
+from mtfed.data.importing.event_merge import EventMerger
+from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.labels import LabelWriter
 from mtfed.data.importing.mapping_merge import stage_mapping
+from mtfed.data.importing.metadata import read_stored_codes, stage_metadata
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
-from mtfed.data.importing.shards import ShardSet
-from mtfed.data.importing.subjects import assign_subject_ids
-from mtfed.data.importing.units import check_stored_liters, check_units, list_stored_units
-from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.labels.codes import list_label_candidates
+from mtfed.data.importing.rule_changes import add_stated_statuses, stage_rules
+from mtfed.data.importing.subjects import resolve_subjects
+from mtfed.data.importing.units import UNITS_FILE, check_units, read_stored_units
+from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
-from mtfed.data.meds.identifiers import read_original_identifiers
-from mtfed.data.meds.import_records import WordCodeRecord, has_own_origin, read_word_codes
-from mtfed.data.meds.parquet import ParquetReader, translate_errors
-from mtfed.data.meds.reader import MedsReader
-from mtfed.data.meds.spark_appends import has_naive_appends
-from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty
-from mtfed.data.store.updates import stage_update
-from mtfed.protocol.base import format_json
+from mtfed.data.rules.proposals import Survey
+from mtfed.data.rules.records import RULES_FILE, DataRules
+from mtfed.data.rules.selection import read_directory_rules
+from mtfed.data.rules.times import IS_PERIOD, convert_local_times
+from mtfed.data.rules.zones import HospitalZones, format_offset
+from mtfed.data.sources.event_files import UNIT_SCHEMA, EventFiles
+from mtfed.data.sources.files import SourceContext
+from mtfed.data.sources.label_files import LabelFiles
+from mtfed.data.sources.roles import merge_header_rules
+from mtfed.data.sources.time_columns import OffsetCheck
+from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.batches import BatchRecord, list_batch_numbers, read_batch_record
+from mtfed.data.store.facts import select_event_time
+from mtfed.data.store.shards import Shard, ShardSet
+from mtfed.data.store.updates import Update, stage_update
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
@@ -39,146 +46,134 @@ def import_csv(
     options: ImportOptions | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> ImportSummary:
-    """Write or extend a MEDS directory. After an error, `output_directory` is unchanged."""
+    """Write or extend a MEDS directory from CSV or Parquet files. After an error, its data is unchanged."""
     options = options or ImportOptions()
-    events_directory = output_directory / layout.EVENTS_DIRECTORY
+    if options.is_append:
+        migrate_directory(output_directory)
     with stage_update(output_directory) as update:
-        staging, scratch = update.path, update.scratch_directory
-        if not events_directory.exists():
+        is_initial = not (output_directory / layout.EVENTS_DIRECTORY).exists()
+        if is_initial:
             check_empty(output_directory)
         elif not options.is_append:
             check_empty(output_directory, "choose a new one, or pass --append")
-        (staging / layout.METADATA_FILE).parent.mkdir()
-        shards = ShardSet(
-            events_directory,
-            staging / layout.EVENTS_DIRECTORY,
-            "time",
-            is_int96_naive=has_naive_appends(output_directory),
-        )
-        zones, history = ZoneTracker(output_directory, shards), ExportHistory(output_directory)
-        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path, shards, history)
+        return _stage_import(update, event_paths, labels, options, report_progress, is_initial=is_initial)
 
-        label_importer = LabelImporter(output_directory, options, zones, history)
-        files = [label_importer.read_file(source) for source in labels]  # Small, so their errors come early.
-        event_importer = EventImporter(
-            Path(scratch),
-            options,
-            zones,
-            history,
-            report_progress,
-            is_imported=has_own_origin(output_directory),
-        )
-        files += event_importer.read_files(list(event_paths))
-        if not (shards.files or event_importer.codes):
-            raise DataError(
-                f"{output_directory} has no events yet, so the import needs an event file with rows"
-            )
 
-        stored_units = list_stored_units(shards)
-        event_importer.resolve_liters(stored_units)
-        check_units(stored_units, event_importer.unit_locations, mapping)
-        check_stored_liters(shards, event_importer.unit_locations, mapping)
-        subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
-        tasks = label_importer.write_tasks(
-            staging, subjects, event_shards=shards, measure_spans=lambda: event_importer.measure_spans(shards)
-        )
-        event_importer.write_shards(shards, subjects.select("identifier", "subject_id"), mapping)
+def _stage_import(
+    update: Update,
+    event_paths: Sequence[Path],
+    label_sources: Sequence[LabelSource],
+    options: ImportOptions,
+    report_progress: ProgressCallback,
+    *,
+    is_initial: bool,
+) -> ImportSummary:
+    directory = update.directory
+    batches = [read_batch_record(directory, number) for number in list_batch_numbers(directory)]
+    writer = BatchWriter(update, batches[-1].number + 1 if batches else 1, report_progress)
+    shards = ShardSet(update, layout.EVENTS_DIRECTORY)
+    stored_codes = read_stored_codes(update, shards)
+    mapping, warnings = stage_mapping(writer, options.mapping_path, stored_codes)
+    rules = add_stated_statuses(read_directory_rules(directory), options.statuses)
 
-        codes = event_importer.codes.union(
-            *(batch["code"].drop_nulls().unique() for batch in shards.iterate_batches(["code"]))
-        )
-        subjects = subjects.unique("subject_id", keep="first").sort("subject_id")
-        _write_metadata(output_directory, staging, subjects, pl.Series("code", sorted(codes)))
-        mapped_count = _write_identifiers(staging, subjects)
-        zones.write_record(staging, has_relative_times=options.time_unit is not None)
-        history.write_record(staging)
-        _write_word_codes(output_directory, staging, event_importer)
-    with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
-        if list_label_candidates(output_directory, list(codes), layout.list_tasks(output_directory)):
-            warnings += [
-                f"code {code!r} holds the labels of task {task}, so it is not used as a feature"
-                for code, task in MedsReader(output_directory).label_codes.items()
-            ]
+    context = SourceContext(options, rules, update.scratch_directory, report_progress)
+    _observe_stored_offsets(context.offsets, shards, batches, rules, directory)
+    task_names = [path.name for path in layout.list_task_directories(directory)]
+    events, labels = EventFiles(context), LabelFiles(context, task_names)
+    files = [labels.read_file(source) for source in label_sources]  # Smaller, so their errors come early.
+    files += [events.read_file(path) for path in event_paths]
+    if not (shards.index.height or events.codes.len()):
+        raise DataError(f"{directory} has no events yet, so the import needs an event file with rows")
+    stored_units = read_stored_units(writer, shards)
+    events.resolve_liters(stored_units.iter_rows())
+    warnings += check_units(stored_units, events.units, mapping)
+    subjects = resolve_subjects(
+        update, shards, task_names, context.files, events.files, options.similar_identifiers
+    )
+    context.subject_ids = subjects.select("identifier", "subject_id")
+
+    history, survey = ImportHistory(batches, context.files), Survey(rules)
+    is_utc = True in context.offsets.descriptions
+    zones = _select_zones(rules, shards.zone, context.offsets.first_seconds) if is_utc else HospitalZones()
+    merger = EventMerger(EventDescriber(rules, mapping, zones), history, options.dated_results)
+
+    def merge_events(stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
+        survey.observe_events(rows)
+        return merger.merge_rows(stored, rows)
+
+    frames = (_add_event_times(frame, zones) for frame in events.iterate_events())
+    event_changes = writer.write_rows(shards, frames, merge_events)
+    label_writer = LabelWriter(
+        writer, labels, history, zones, subjects.filter("has_events"), rules.stated.label_midnight == "time"
+    )
+    tasks = {task: label_writer.write_task(task, shards.zone) for task in labels.tasks}
+
+    codes = pl.concat([stored_codes, events.codes]).unique().sort()
+    writer.extend_table(
+        UNITS_FILE,
+        pl.concat([stored_units, events.units.select(*UNIT_SCHEMA)]).unique(maintain_order=True),
+        UNIT_SCHEMA.names(),
+    )
+    mapped_count = stage_metadata(writer, subjects, codes, is_initial=is_initial)
+    rules = replace(
+        rules, columns=merge_header_rules(rules.columns, [file.header_rules for file in context.files])
+    )
+    if event_changes.added_row_count:
+        rules = rules.add_proposal(survey.create_proposal(rules, writer.number, mapping))
+    label_columns = {task: sorted(entry.column_names) for task, entry in labels.tasks.items()}
+    for batch in batches[-1:]:
+        for task, names in batch.label_columns.items():
+            label_columns[task] = sorted({*names, *label_columns.get(task, ())})
+    warnings += stage_rules(writer, rules, options.statuses, codes, mapping, label_columns)
+    has_offsets = next(
+        (file.times.has_offsets for file in context.files if file.times.has_offsets is not None), None
+    )
+    writer.write_record(
+        history.sources, has_offsets=has_offsets, is_initial=is_initial, label_columns=label_columns
+    )
     return ImportSummary(
-        subject_count=subjects.height,
+        batch_number=writer.number,
+        subject_count=subjects["subject_id"].n_unique(),
         code_count=len(codes),
         mapped_identifier_count=mapped_count,
-        is_converted_to_utc=zones.has_zone,
+        is_converted_to_utc=is_utc,
         files=files,
         tasks=tasks,
-        event_changes=shards.changes,
-        warnings=warnings,
+        event_changes=event_changes,
+        warnings=warnings + list(history.warnings.values()),
     )
 
 
-def _resolve_subjects(
-    directory: Path, shards: ShardSet, events: EventImporter, labels: LabelImporter, options: ImportOptions
-) -> pl.DataFrame:
-    """Return `subject_id`, `has_events` and `is_new` for each stored or imported `identifier`."""
-    originals = {subject_id: str(subject_id) for subject_id in shards.subjects["subject_id"]}
-    for path in layout.list_all_label_files(directory):
-        for batch in ParquetReader(path).iterate_batches(["subject_id"]):
-            originals.update((subject_id, str(subject_id)) for subject_id in batch["subject_id"].unique())
-    if (table := read_original_identifiers(directory)) is not None:
-        originals.update(table.iter_rows())
-    subject_ids = assign_subject_ids(
-        {identifier: subject_id for subject_id, identifier in originals.items()},
-        dict(events.subjects.select("identifier", "subject_id").iter_rows()) | labels.subject_ids,
-        options.similar_identifiers,
-    )
-    subject_id = pl.col("subject_id")
-    is_imported = pl.col("identifier").is_in(events.subjects["identifier"].implode())
-    return pl.DataFrame(
-        {"identifier": list(subject_ids), "subject_id": list(subject_ids.values())}
-    ).with_columns(
-        has_events=is_imported.any().over(subject_id)
-        | subject_id.is_in(shards.subjects["subject_id"].implode()),
-        is_new=~subject_id.is_in(list(originals)),
+def _select_zones(rules: DataRules, column_zone: str | None, offset_seconds: int | None) -> HospitalZones:
+    """Return the zones of the rules, or else what the stored type or the import's first offset shows."""
+    if (zones := HospitalZones.from_rules(rules)).names != ("UTC",) or rules.stated.time_zone:
+        return zones
+    if column_zone not in (None, "UTC"):
+        return HospitalZones((column_zone,))
+    return HospitalZones((format_offset(offset_seconds),)) if offset_seconds else zones
+
+
+def _add_event_times(events: pl.DataFrame, zones: HospitalZones) -> pl.DataFrame:
+    """Add the MEDS `time`, in which other tools see a date end in `zones`. mtfed reads `local_time`."""
+    events = events.with_columns(select_event_time())
+    is_local = IS_PERIOD & pl.col("utc_offset_seconds").is_null()
+    local_times = events.select(pl.when(is_local).then("time")).to_series()
+    return events.with_columns(
+        convert_local_times(local_times, zones, is_latest=True).fill_null(events["time"])
     )
 
 
-def _write_metadata(
-    directory: Path, staging_directory: Path, subjects: pl.DataFrame, codes: pl.Series
+def _observe_stored_offsets(
+    offsets: OffsetCheck, shards: ShardSet, batches: Sequence[BatchRecord], rules: DataRules, directory: Path
 ) -> None:
-    """Create the metadata of a new dataset, or add the new rows to the tables that `directory` has."""
-    splits = subjects.filter("is_new").select("subject_id", split=pl.lit(layout.TRAIN_SPLIT))
-    if not (directory / layout.EVENTS_DIRECTORY).exists():
-        write_metadata(staging_directory, name=directory.resolve().name, codes=codes, splits=splits)
-    elif splits.height and layout.TUNING_SPLIT in MedsReader(directory).read_splits()["split"]:
-        # Beside a tuning split, a site selects no validation subjects of its own.
-        indexes = (hash_subjects(splits["subject_id"].to_numpy()) < VALIDATION_FRACTION).nonzero()[0]
-        splits = splits.with_columns(splits["split"].clone().scatter(indexes, layout.TUNING_SPLIT))
-        if len(indexes) and not (directory / layout.SPLITS_FILE).exists():
-            write_table(staging_directory / layout.SPLITS_FILE, splits)
-    for name, rows in ((layout.SPLITS_FILE, splits), (layout.CODES_FILE, codes.to_frame())):
-        if (directory / name).exists():
-            file = ParquetReader(directory / name)
-            with translate_errors(file.path):
-                batches = file.iterate_batches(list(file.column_types))
-                stored = pl.concat([rows.clear(), *batches], how="diagonal_relaxed")
-                added = rows.join(stored, on=rows.columns[0], how="anti", maintain_order="left")
-            if added.height:
-                write_table(staging_directory / name, pl.concat([stored, added], how="diagonal_relaxed"))
-
-
-def _write_word_codes(directory: Path, staging_directory: Path, events: EventImporter) -> None:
-    stored = read_word_codes(directory)
-    has_other_origin = (directory / layout.EVENTS_DIRECTORY).exists() and not has_own_origin(directory)
-    record = WordCodeRecord(
-        codes=sorted({*stored.codes, *(events.word_codes if has_other_origin else events.all_word_codes)}),
-        mixed_codes=sorted({*stored.mixed_codes, *events.list_mixed_codes()}),
-    )
-    if record != stored:
-        (staging_directory / layout.WORD_CODES_FILE).write_bytes(format_json(record))
-
-
-def _write_identifiers(staging_directory: Path, subjects: pl.DataFrame) -> int:
-    """Return the number of subjects whose identifier is not their `subject_id`. With none, write no file."""
-    number = pl.col("subject_id").cast(pl.String)
-    is_mapped = pl.col("identifier").str.strip_suffix(".0") != number
-    mapped_count = subjects.filter(is_mapped).height
-    if mapped_count and subjects["is_new"].any():
-        original = pl.when(is_mapped).then("identifier").otherwise(number)
-        table = subjects.select("subject_id", original_subject_id=original)
-        write_table(staging_directory / layout.IDENTIFIERS_FILE, table)
-    return mapped_count
+    recorded = {batch.has_offsets for batch in batches} - {None}
+    if shards.zone or rules.stated.times_in_utc or True in recorded:
+        offsets.observe_times(f"the data in {directory}", has_offset=True)
+    elif recorded:
+        offsets.observe_times(f"an earlier import into {directory}", has_offset=False)
+    elif shards.index["has_times"].any() and not any(batch.is_initial for batch in batches):
+        offsets.observe_times(f"the data in {directory}", has_offset=False)
+        offsets.advice = (
+            "if the stored times are local, export local times without an offset. If they are in UTC, state "
+            f"times_in_utc = true and the hospital's time_zone in {RULES_FILE}"
+        )

@@ -3,14 +3,14 @@
 import csv
 import io
 import itertools
-from collections.abc import Iterator, Sequence
+import json
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import astuple
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
-import polars as pl
 
-from mtfed.data.importing.exports import ExportHistory
-from mtfed.data.importing.shards import ShardSet
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.rules.mapping import (
     OPTIONAL_COLUMNS,
@@ -23,59 +23,78 @@ from mtfed.data.rules.mapping import (
     read_mapping_lines,
 )
 from mtfed.data.sources.csv.table import open_table
+from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.batches import read_record
+from mtfed.protocol.base import Struct, format_json
 from mtfed.protocol.errors import DataError
+
+LINES_FILE = "metadata/mapping_lines.json"
+
+
+class _LineRecord(Struct, frozen=True, kw_only=True):
+    """The content of `LINES_FILE`. It shows which stored lines a user has edited since."""
+
+    format_version: Literal[1] = 1
+    lines: dict[str, str] = {}
+    """By local code and unit, the rule that `--mapping` last gave. Both are JSON arrays."""
 
 
 def stage_mapping(
-    directory: Path, staging_directory: Path, path: Path | None, shards: ShardSet, history: ExportHistory
+    writer: BatchWriter, path: Path | None, stored_codes: Collection[str]
 ) -> tuple[CodeMapping, list[str]]:
-    """Return the mapping that `directory` has after the import of the one at `path`, and the warnings.
+    """Return the mapping that the directory has after the import of the one at `path`, and the warnings.
 
     A line replaces the stored one of its local code and unit. Every other stored line stays.
     """
+    directory = writer.update.directory
     if path is None:
         return read_directory_mapping(directory), []
-    stored_path, staged_path = directory / MAPPING_FILE, staging_directory / MAPPING_FILE
+    stored_path, record = directory / MAPPING_FILE, read_record(directory / LINES_FILE, _LineRecord)
+    passed = record.lines if record else {}
     lines, stored_lines, warnings = read_mapping_lines(path), list[MappingLine](), []
+    repeated_numbers = {line.number for line in lines if _encode_line(line) in passed.items()}
     if stored_path.exists():
         try:
             read_mapping(stored_path)
             stored_lines = read_mapping_lines(stored_path)
         except DataError as error:
-            if any(map(history.is_repeated_line, lines)):  # A job's own file is no repair of an edit.
+            if repeated_numbers:  # A job's own file is no repair of an edit.
                 raise DataError(f"{error}. Correct that file, or delete it to replace all of it") from error
-            suffixes = (f".invalid{number or ''}.csv" for number in itertools.count())
-            suffix = next(suffix for suffix in suffixes if not stored_path.with_suffix(suffix).exists())
-            (backup_path := staged_path.with_suffix(suffix)).write_bytes(stored_path.read_bytes())
-            warnings.append(f"{error}. {path} replaces all of that file, which is now {backup_path.name}")
+            names = (
+                f"{MAPPING_FILE.removesuffix('.csv')}.invalid{number or ''}.csv"
+                for number in itertools.count()
+            )
+            name = next(name for name in names if not (directory / name).exists())
+            writer.write_file(name, stored_path.read_bytes())
+            warnings.append(f"{error}. {path} replaces all of that file, which is now {Path(name).name}")
     stored_by_key = {line.key: list[MappingLine]() for line in (*stored_lines, *lines)}
     for line in stored_lines:
         stored_by_key[line.key].append(line)
-    replaced = {line.number: _list_replaced_lines(line, stored_by_key[line.key], shards) for line in lines}
+    replaced = {
+        line.number: _list_replaced_lines(line, stored_by_key[line.key], stored_codes) for line in lines
+    }
     changed = [
         line for line in lines if repr(line.rule) not in (repr(old.rule) for old in replaced[line.number])
     ]
-    time_ns = path.stat().st_mtime_ns
-    stored_time_ns = history.find_mapping_time(stored_path) if stored_lines else 0
     for line in changed if stored_lines else ():
-        # A repeated line differs only if the stored one was edited or deleted, whatever the files' times.
-        if history.is_repeated_line(line) or (replaced[line.number] and time_ns < stored_time_ns):
-            raise DataError(
-                f"{line.location} maps {line.local_code!r} differently than {stored_path}, which was "
-                "changed later. Make that line equal in both files, or omit --mapping"
+        # A repeated line differs only if the stored one was edited or deleted.
+        is_edited = line.number in repeated_numbers
+        if is_edited or (replaced[line.number] and not passed):
+            reason = (
+                "which was changed later"
+                if is_edited
+                else "and no earlier import has recorded which is newer"
             )
-        if replaced[line.number] and not history.has_mapping_lines:
             raise DataError(
-                f"{line.location} maps {line.local_code!r} differently than {stored_path}, and no earlier "
-                "import has recorded which is newer. Make that line equal in both files, or omit --mapping"
+                f"{line.location} maps {line.local_code!r} differently than {stored_path}, {reason}. Make "
+                "that line equal in both files, or omit --mapping"
             )
-    history.add_mapping_lines(lines)
+    writer.write_file(LINES_FILE, format_json(_LineRecord(lines=passed | dict(map(_encode_line, lines)))))
     replaced_numbers = {old.number for old_lines in replaced.values() for old in old_lines}
     kept_lines = [line for line in stored_lines if line.number not in replaced_numbers]
-    content = _merge_files([(stored_path, kept_lines), (path, lines)]) if kept_lines else path.read_bytes()
-    if changed or not (kept_lines or (stored_path.exists() and stored_path.read_bytes() == content)):
-        staged_path.write_bytes(content)
-        history.add_mapping(content, max(time_ns, stored_time_ns))
+    if changed or not kept_lines:
+        files = [(stored_path, kept_lines), (path, lines)]
+        writer.write_file(MAPPING_FILE, _merge_files(files) if kept_lines else path.read_bytes())
     warnings += [
         f"{stored_path} keeps {len(kept_lines)} lines that {path} lacks, such as that of "
         f"{line.local_code!r}; to remove a line, delete it there"
@@ -84,8 +103,12 @@ def stage_mapping(
     return create_mapping([*kept_lines, *lines]), warnings
 
 
+def _encode_line(line: MappingLine) -> tuple[str, str]:
+    return json.dumps([line.local_code, line.key[1]]), json.dumps(astuple(line.rule))
+
+
 def _list_replaced_lines(
-    line: MappingLine, stored_lines: Sequence[MappingLine], shards: ShardSet
+    line: MappingLine, stored_lines: Sequence[MappingLine], stored_codes: Collection[str]
 ) -> list[MappingLine]:
     """`stored_lines` have the key of `line`. Spellings such as `Co` and `CO` may be two measurements."""
     if len(stored_lines) != 1:
@@ -94,7 +117,7 @@ def _list_replaced_lines(
     is_other_measurement = (
         old.local_code != line.local_code
         and old.rule.code != line.rule.code
-        and any(old.local_code in batch["code"].cast(pl.String) for batch in shards.iterate_batches(["code"]))
+        and old.local_code in stored_codes
     )
     return [] if is_other_measurement else [old]
 

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
+from mtfed.data.store.batches import ChangeCounts
+
 
 @dataclass(frozen=True, kw_only=True)
 class ImportOptions:
@@ -20,7 +22,11 @@ class ImportOptions:
     prediction_date: Literal["start", "end"] = "start"
     """Whether a `prediction_time` without a time of day is the start or the end of that day."""
     renames: Mapping[str, str] = field(default_factory=dict)
-    """Maps a column name in the files to the MEDS name, or to "" for a column to ignore."""
+    """Maps a column name in the files to its role, or to "" for a column to ignore."""
+    statuses: Mapping[str, bool] = field(default_factory=dict)
+    """Whether the rows with each value of a status column count."""
+    is_static: bool = False
+    """Whether an event file may lack a time column."""
     is_wide: bool = False
     """Whether an event file without a `code` column has one column per code."""
     has_literal_quotes: bool = False
@@ -56,15 +62,9 @@ class FileSummary:
     empty_row_count: int = 0
     diagnostics: dict[str, RowDiagnostic] = field(default_factory=dict)
     """Keyed by description."""
-
-
-@dataclass
-class ChangeCounts:
-    added_row_count: int = 0
-    replaced_row_count: int = 0
-    """The stored rows that added rows with the same key replaced."""
-    unchanged_row_count: int = 0
-    """The imported rows that were stored already."""
+    column_roles: dict[str, str] = field(default_factory=dict)
+    """By column, the role that its name does not spell out."""
+    unused_columns: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -79,6 +79,7 @@ class TaskSummary:
 class ImportSummary:
     """The counts of subjects, codes and identifiers describe the whole output directory."""
 
+    batch_number: int
     subject_count: int
     code_count: int
     mapped_identifier_count: int

@@ -83,10 +83,11 @@ def _select_families(
     families: Mapping[str, list[str]], codes: Collection[str], fraction: float, minimum_count: int
 ) -> set[str]:
     """Select the prefixes of which `codes` has at least `fraction` and `minimum_count` of the codes."""
+    selected = set(codes)
     return {
         prefix
         for prefix, family in families.items()
-        if len(set(family).intersection(codes)) >= max(fraction * len(family), minimum_count)
+        if len(selected.intersection(family)) >= max(fraction * len(family), minimum_count)
     }
 
 

@@ -1,33 +1,38 @@
 """Deciding whether a dataset fits the schema. The messages describe patients and must stay at the site."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 import polars as pl
 
 from mtfed.data.inspection.codes import inspect_codes
-from mtfed.data.inspection.findings import MINIMUM_DEFECT_COUNT, Finding
+from mtfed.data.inspection.findings import COHORT_SUBJECT_COUNT, MINIMUM_DEFECT_COUNT, Finding
 from mtfed.data.inspection.profiling import DEFECT_FRACTION_LIMIT, Profile
+from mtfed.data.inspection.static_outcomes import inspect_static_events
 from mtfed.data.inspection.values import inspect_values
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.meds.parquet import BATCH_ROW_COUNT
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.rules.dates import is_midnight
-from mtfed.data.rules.static_outcomes import inspect_static_events
-from mtfed.protocol.errors import DataMismatchError
+from mtfed.data.rules.calendar import is_midnight
+from mtfed.data.rules.records import RULES_FILE
+from mtfed.protocol.errors import DataMismatchError, MissingRulesError
 
 _ABSENT_FRACTION_LIMIT = 0.1
 _EMPTY_FRACTION_LIMIT = 0.5
 _DENSE_EVENT_COUNT = 10
 _VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
 _TIME_ADVICE = (
-    f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}, on each line "
-    "that maps to it."
+    f"If a code's times are correct as they are, list it under static_codes or time_codes in {RULES_FILE}, "
+    f"or set verified to `times` in {MAPPING_FILE}."
 )
 
 
 def inspect_profile(
-    profile: Profile, directory: Path, labels: Mapping[str, pl.DataFrame], policy: ReadPolicy
+    profile: Profile,
+    directory: Path,
+    labels: Mapping[str, pl.DataFrame],
+    policy: ReadPolicy,
+    other_findings: Iterable[Finding],
 ) -> tuple[str, ...]:
     """Return the warnings, or raise `DataMismatchError` with every reason not to use the data.
 
@@ -35,12 +40,12 @@ def inspect_profile(
     """
     if not profile.rows.height:
         return ()
-    static_events = profile.static_events.remove(profile.select_ignored_events())
-    outcomes = inspect_static_events(static_events, labels, profile.features)
+    outcomes = inspect_static_events(profile.static_events, labels, profile.features)
     findings = [
         *_inspect_subjects(profile),
         *inspect_codes(profile),
         *_inspect_times(profile),
+        *other_findings,
         # Under a budget, a refusal would be an exact test of the labels.
         *(Finding(finding.message) if policy.isolates_subjects else finding for finding in outcomes),
         *inspect_values(profile),
@@ -52,7 +57,9 @@ def inspect_profile(
             sentences.append(_TIME_ADVICE)
         if set(reasons) - {"missing_events", "implausible_time"}:
             sentences.append(_VERIFICATION_ADVICE)
-        raise DataMismatchError(reasons[0], f"{directory} does not fit the schema: {' '.join(sentences)}")
+        needs_proposal = any(finding.reason and finding.needs_proposal for finding in findings)
+        error_type = MissingRulesError if needs_proposal else DataMismatchError
+        raise error_type(reasons[0], f"{directory} does not fit the schema: {' '.join(sentences)}")
     return tuple(finding.message for finding in findings)
 
 
@@ -123,37 +130,31 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
 def _inspect_times(profile: Profile) -> Iterator[Finding]:
     """Find results that would count as known before they were measured."""
     consequence = "so later results would count as known at every prediction time; add their times"
-    for counts in profile.time_counts.iter_rows(named=True):
-        spec = profile.features[counts["code_index"]]
-        code, total = spec.code, counts["total"]
-        limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
-        subjects = f"of {total} subjects"
-        if count := counts["placeholder"]:
-            date = counts["placeholder_time"].date()
+    defect_count = pl.sum_horizontal("placeholder_count", "repeated_count", "ignored_count")
+    for counts in profile.time_counts.filter(defect_count > 0).iter_rows(named=True):
+        spec, total = profile.features[counts["code_index"]], counts["subject_count"]
+        code, limit, subjects = spec.code, DEFECT_FRACTION_LIMIT * total, f"of {total} subjects"
+        is_checked = spec.mean is not None and counts["code_index"] not in profile.verified_indexes
+        if count := counts["placeholder_count"]:
+            date = counts["minimum_placeholder_time"].date()
             message = f"code {code!r} has the placeholder date {date} in {count} {subjects}"
-            if (
-                count >= limit
-                and spec.mean is not None
-                and counts["code_index"] not in profile.verified_indexes
-            ):
+            if count >= limit and is_checked:
                 advice = "or set verified to `yes` to ignore those events"
                 yield Finding(f"{message}, {consequence}, {advice}", "implausible_time")
             else:
                 yield Finding(f"{message}; those events are ignored")
-        if counts["outlier"]:
-            message = (
-                f"code {code!r} has one time on {counts['outlier_time'].date()} in {counts['outlier']} "
-                f"{subjects}, years before its other events; that looks like a placeholder"
-            )
-            if counts["ignores_outlier"]:
-                yield Finding(f"{message}, so those events are ignored")
-            else:
-                yield Finding(f"{message}, {consequence}", "implausible_time")
-        if counts["repeated"] >= limit:
-            message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
+        if (count := counts["repeated_count"]) >= limit:
+            message = f"code {code!r} has different results without a time in {count} {subjects}"
             yield Finding(f"{message}, {consequence}", "implausible_time")
-        elif counts["has_lost_times"]:
-            yield Finding(
-                f"code {code!r} has an event without a time in {untimed_count} {subjects}, but is not "
-                "static; those events are ignored"
-            )
+        elif count := counts["ignored_count"]:
+            message = f"code {code!r} has an event without a time in {count} {subjects}, but is not static"
+            has_times = profile.series.filter(code_index=counts["code_index"])["minimum_time"].count
+            if (
+                spec.is_static is False
+                and count >= COHORT_SUBJECT_COUNT
+                and count == total
+                and not has_times()
+            ):
+                yield Finding(f"{message} in features.csv; add its times", "implausible_time")
+            else:
+                yield Finding(f"{message}; those events are ignored")

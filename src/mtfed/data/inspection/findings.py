@@ -16,6 +16,8 @@ class Finding:
     message: str
     reason: MismatchReason | None = None
     """None makes the finding a warning."""
+    needs_proposal: bool = False
+    """Whether `mtfed data prepare` settles it."""
 
 
 def format_codes(codes: Iterable[str], limit: int = 8) -> str:

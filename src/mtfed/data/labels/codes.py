@@ -1,23 +1,25 @@
 """Recognizing a code that is a task's label column, as in a table with one column per variable."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import timedelta
-from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.meds.directory import LABEL_COLUMNS_FILE
-from mtfed.data.meds.import_records import LabelColumnRecord, read_record
-from mtfed.data.rules.dates import is_date, is_day_end
-from mtfed.data.rules.mapping import read_directory_mapping
+from mtfed.data.labels.rows import compute_feature_times
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.rules.calendar import END_OF_DAY
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.normalization import STORED_SCHEMA
+from mtfed.data.rules.records import DataRules
 from mtfed.data.rules.result_words import is_result_word
-from mtfed.data.rules.utc_dates import localize_day_end, select_feature_time
+from mtfed.data.rules.times import IS_PERIOD, convert_local_times, find_midnight_days
 from mtfed.data.sources.csv.table import normalize_column_name
+from mtfed.data.store.facts import add_missing_columns
 
-MINIMUM_TRAINING_REPEAT_COUNT = 5
-MINIMUM_SCORING_REPEAT_COUNT = 20
-"""Of the subjects that remove a code of the schema. With fewer, a state such as ventilation may by chance
-last until every label. Training prefers to lose a feature, but a score must not depend on other subjects."""
+MINIMUM_REPEAT_COUNT = 5
+"""Of the subjects for a proposal. With fewer, a state such as ventilation may last until every label."""
+CERTAIN_REPEAT_COUNT = 20
 
 _MINIMUM_AGREEMENT = 0.95
 """Below 1, because a later export may correct some labels."""
@@ -25,46 +27,79 @@ _MINIMUM_CONSTANT_AGREEMENT = 0.75
 """For a code whose value differs between subjects but not within one, as no repeated measurement does."""
 
 
-def list_label_candidates(
-    directory: Path, codes: Sequence[str], tasks: Iterable[str]
-) -> list[tuple[str, str]]:
-    """Pair each of `codes` with those of `tasks` whose label column may have had that name."""
-    record = read_record(directory / LABEL_COLUMNS_FILE, LabelColumnRecord)
-    columns, mapping = record.columns if record else {}, read_directory_mapping(directory)
-    keys = {
-        code: set(map(normalize_column_name, [code, mapping.renamed_codes.get(mapping.get_key(code), code)]))
-        for code in codes
-    }
-    names = {task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])])) for task in tasks}
-    return [(code, task) for task in names for code in codes if keys[code] & names[task]]
+def is_named_like_task(code: str, mapping: CodeMapping, names: Collection[str]) -> bool:
+    """`names` is a result of `list_column_names`."""
+    return any(normalize_column_name(name) in names for name in {code, mapping.get_mapped_code(code)})
 
 
-def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame, date_offset: timedelta) -> int:
+def list_column_names(tasks: Collection[str], columns: Iterable[str] = ()) -> set[str]:
+    """List the names that the label column of one of `tasks` may have had."""
+    return set(map(normalize_column_name, [*tasks, "label", *columns])) if tasks else set()
+
+
+def list_label_columns(rules: DataRules) -> list[str]:
+    """List the columns of the imported label tables. The rules do not record which held the labels."""
+    return [column for header in rules.columns if header.table == "labels" for column in header.header]
+
+
+def find_label_repeats(
+    reader: MedsReader, codes: Iterable[str], label_columns: Mapping[str, Sequence[str]] = {}
+) -> dict[str, tuple[int, str]]:
+    """Return the number of subjects and the task, for each of the local `codes` that repeats its labels."""
+    tasks = layout.list_tasks(reader.directory, reader.policy)
+    columns = list_label_columns(reader.rules)
+    names = {task: list_column_names([task], [*columns, *label_columns.get(task, [])]) for task in tasks}
+    all_names = set[str]().union(*names.values())
+    codes = [code for code in codes if tasks and is_named_like_task(code, reader.mapping, all_names)]
+    if not (
+        pairs := [
+            (code, task)
+            for task in tasks
+            for code in codes
+            if is_named_like_task(code, reader.mapping, names[task])
+        ]
+    ):
+        return {}
+    is_candidate = pl.col("code").is_in([code for code, _ in pairs])
+    batches = (
+        add_missing_columns(batch.filter(is_candidate), STORED_SCHEMA)
+        for batch in reader.iterate_stored_events()
+    )
+    events = pl.concat(batches, how="diagonal")
+    days = events.select(
+        pl.when(IS_PERIOD).then("local_time").otherwise(find_midnight_days(events, reader.zones))
+    )
+    # In a table with one row per date, the label is at the start or at the end of the event's day.
+    events = events.with_columns(
+        pl.coalesce(
+            convert_local_times(days.to_series() + duration, reader.zones, is_latest=False), "time"
+        ).alias(name)
+        for name, duration in (("start_time", timedelta()), ("end_time", END_OF_DAY))
+    )
+    repeats: dict[str, tuple[int, str]] = {}
+    for code, task in pairs:
+        if task_type := reader.infer_task_type(task):
+            labels = reader.read_labels(task, task_type)
+            labels = labels.with_columns(compute_feature_times(labels, reader.zones))
+            if count := _count_label_repeats(events.filter(code=code), labels):
+                repeats[code] = max(repeats.get(code, (0, "")), (count, task))
+    return repeats
+
+
+def _count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame) -> int:
     """Count the subjects that show that one code's last event at each prediction time has the label.
 
     The count is 0 if the others disagree. A code may also be an earlier measurement of what a task predicts,
-    so its name alone does not decide. `events` have the stored `time`, and the features' `known_time`.
+    so its name alone does not decide.
     """
-    local_time, time = pl.col("local_time"), pl.col("time")
-    # In a table with one row per date, the label is at the start of the day and the event at its end.
-    day_start = pl.when(is_date(local_time)).then(time - (local_time - local_time.dt.truncate("1d")))
-    is_constant = events.select("subject_id", "numeric_value", "text_value").n_unique() == events.n_unique(
+    is_constant = events.n_unique(["subject_id", "numeric_value", "text_value"]) == events.n_unique(
         "subject_id"
     )
     has_classes = events.n_unique(["numeric_value", "text_value"]) > 1
     limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant and has_classes else _MINIMUM_AGREEMENT
-    pairs = [(events, labels)]
-    if date_offset:  # A row has the stored dates or the hospital's.
-        local_events = events.with_columns(
-            localize_day_end(time, date_offset),
-            localize_day_end(pl.col("known_time"), date_offset),
-            local_time=pl.when(is_day_end(time)).then(time).otherwise(local_time),
-        )
-        pairs.append((local_events, labels.with_columns(select_feature_time(date_offset))))
     return max(
-        _count_agreeing_subjects(table.with_columns(time=event_time), rows, limit)
-        for table, rows in pairs
-        for event_time in (time, pl.col("known_time"), pl.coalesce(day_start, time))
+        _count_agreeing_subjects(events.with_columns(time=column), labels, limit)
+        for column in ("time", "start_time", "end_time")
     )
 
 

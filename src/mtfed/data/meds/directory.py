@@ -7,8 +7,9 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from mtfed.data.meds.delta_log import list_current_files, list_partitions
+from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY, find_delta_table, read_partition_values
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
+from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.store.updates import complete_update
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
@@ -40,18 +41,21 @@ _SPLIT_DIRECTORY_NAMES = {
     TRAIN_SPLIT: {TRAIN_SPLIT, "training"},
 }
 SPLITS_BY_NAME = {name: split for split, names in _SPLIT_DIRECTORY_NAMES.items() for name in names}
-_SPLIT_PARTITION = re.compile(r"^(?:\w*split|subset|set|partition)=")
+SPLIT_PARTITION = re.compile(r"^(?:\w*split|subset|set|partition)=")
 """The start of a directory's name as Spark, Hive and Arrow write it for a partition column."""
 
 
 def list_parquet_files(directory: Path) -> list[Path]:
-    """List the Parquet files under `directory`, except those that Spark, Hive, Arrow or Delta Lake skip."""
+    """List the Parquet files under `directory`, except those that Spark, Hive and Arrow skip.
+
+    A Delta Lake table, or a partition of one, has one path, which ends with `DELTA_LOG_DIRECTORY`.
+    """
     paths: list[Path] = []
     for parent, directory_names, file_names in os.walk(
         directory, onerror=_raise_if_present, followlinks=True
     ):
-        if (current_paths := list_current_files(Path(parent))) is not None:
-            paths += current_paths
+        if find_delta_table(Path(parent)):
+            paths.append(Path(parent, DELTA_LOG_DIRECTORY))
             directory_names.clear()
             continue
         directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
@@ -124,13 +128,15 @@ def list_split_files(directory: Path, policy: ReadPolicy) -> list[tuple[str, Pat
     parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
     for path in list_all_label_files(directory, policy):
         parents[path] = path.relative_to(directory).parts[2:-1]
-    # With column mapping or random prefixes, only the log of a Delta Lake table has the partition values.
-    parents = {path: (*parts, *list_partitions(path)) for path, parts in parents.items()}
+    for path in parents:  # A link may lead into a partition.
+        parents[path] += tuple(
+            f"{key}={value}" for key, value in read_partition_values(path.parent.resolve()).items()
+        )
     return [
         (split, path)
         for split, names in _SPLIT_DIRECTORY_NAMES.items()
         for path, parts in parents.items()
-        if any(_SPLIT_PARTITION.sub("", part.lower()) in names for part in parts)
+        if any(SPLIT_PARTITION.sub("", part.lower()) in names for part in parts)
     ]
 
 
@@ -161,8 +167,7 @@ def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> s
     """Hash the name, size and modification time of each file that features or labels depend on."""
     paths = list_event_files(directory) + list_all_label_files(directory, policy)
     other_paths = [
-        directory / name
-        for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE, WORD_CODES_FILE)
+        directory / name for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, RULES_FILE, METADATA_FILE)
     ]
     other_paths += [path / LABEL_UNIT_FILE for path in list_task_directories(directory, policy)]
     entries = [(os.fsencode(name), 0, 0) for name in list_excluded_tasks(directory, policy)]
@@ -180,8 +185,10 @@ def _describe_files(directory: Path, paths: list[Path]) -> list[tuple[bytes, int
     entries = []
     for path in paths:
         with contextlib.suppress(FileNotFoundError):  # An update has removed it since it was listed.
-            status = path.stat()
-            entries.append((os.fsencode(path.relative_to(directory)), status.st_size, status.st_mtime_ns))
+            table = find_delta_table(path.parent) if path.name == DELTA_LOG_DIRECTORY else None
+            for file in sorted((table / DELTA_LOG_DIRECTORY).iterdir()) if table else [path]:
+                name, status = path.relative_to(directory).with_name(file.name), file.stat()
+                entries.append((os.fsencode(name), status.st_size, status.st_mtime_ns))
     return entries
 
 

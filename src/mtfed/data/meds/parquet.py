@@ -14,7 +14,13 @@ import pyarrow as pa
 from blake3 import blake3
 from pyarrow import parquet
 
-from mtfed.data.meds.delta_log import find_snapshot, has_ward_directories, read_partition_values
+from mtfed.data.meds.delta import DeltaSource
+from mtfed.data.meds.partitions import (
+    DELTA_LOG_DIRECTORY,
+    are_wards,
+    has_ward_directories,
+    read_partition_values,
+)
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
@@ -82,35 +88,49 @@ def _find_footer_offset(file: BinaryIO) -> int:
 
 
 class ParquetReader:
+    """One Parquet file, or a whole Delta Lake table if `path` is its log directory."""
+
     def __init__(self, path: Path, *, is_int96_naive: bool = False) -> None:
         self.path = path
+        self.column_types: dict[str, pa.DataType]
+        self.footer_entries: dict[bytes, bytes] = {}
+        self.partition_values: dict[str, str | None] = {}
+        """The columns that a partitioned table keeps outside of its files."""
+        self.delta = DeltaSource(path.parent) if path.name == DELTA_LOG_DIRECTORY else None
+        self.is_in_delta_table = self.has_instants = self.delta is not None
+        if self.delta:
+            self.row_count = self.delta.count_rows()
+            self.column_types = {field.name: field.type for field in self.delta.schema}
+            if "unit" in self.delta.partition_columns and are_wards(self.delta.list_values("unit")):
+                del self.column_types["unit"]
+            return
         with self._open_file() as file:
-            self.row_count: int = file.metadata.num_rows
+            self._metadata, self.row_count = file.metadata, file.metadata.num_rows
             types = {field.name: field.type for field in file.schema_arrow}
-            self.footer_entries: dict[bytes, bytes] = file.metadata.metadata or {}
+            self.footer_entries = file.metadata.metadata or {}
             self.has_instants = _has_instants(file.metadata)
             if self.has_instants and not is_int96_naive:  # Spark and Hive store UTC in zoneless INT96.
                 paths = {column.path for column in file.schema if column.physical_type == "INT96"}
                 types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
-        snapshot = find_snapshot(resolved_path := path.parent.resolve() / path.name)
-        self.is_in_delta_table = snapshot is not None
-        values = snapshot.partition_values[resolved_path] if snapshot else read_partition_values(path)
-        names = (snapshot and snapshot.column_names) or {name: name for name in (*types, *values)}
-        self._stored_names = {names[name]: name for name in types if name in names}
         self.partition_values = {
-            names[name]: value or None
-            for name, value in values.items()
-            if names.get(name) in _PARTITION_TYPES and name not in types
+            name: value or None
+            for name, value in read_partition_values(path.parent).items()
+            if name in _PARTITION_TYPES and name not in types
         }
-        """The columns that a partitioned table keeps outside of its files."""
-        if "unit" in self.partition_values and (
-            snapshot.has_ward_partitions if snapshot else has_ward_directories(path)
-        ):
+        if "unit" in self.partition_values and has_ward_directories(path):
             del self.partition_values["unit"]
-        self.column_types: dict[str, pa.DataType] = {
-            **{name: types[stored_name] for name, stored_name in self._stored_names.items()},
-            **{name: _PARTITION_TYPES[name] for name in self.partition_values},
-        }
+        self.column_types = types | {name: _PARTITION_TYPES[name] for name in self.partition_values}
+
+    def count_values(self, column: str) -> int:
+        """Count the values of `column` that are not null, from the footer if it has the statistics."""
+        if column not in self.column_types or pa.types.is_null(self.column_types[column]):
+            return 0
+        if not self.delta and column in (names := self._metadata.schema.names):
+            groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
+            statistics = [group.column(names.index(column)).statistics for group in groups]
+            if all(item is not None and item.has_null_count for item in statistics):
+                return int(self.row_count - sum(item.null_count for item in statistics))
+        return sum(batch[column].count() for batch in self.iterate_batches([column]))
 
     def get_zone(self, column: str) -> str | None:
         return getattr(self.column_types.get(column), "tz", None)
@@ -129,17 +149,24 @@ class ParquetReader:
                 f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
             )
         names = [*columns, *(name for name in optional_columns if name in self.column_types)]
-        stored_names = [self._stored_names[name] for name in names if name in self._stored_names]
         row_count = 0
-        with self._open_file() as file:
-            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=stored_names, use_threads=False):
+        for batch in self._iterate_record_batches(
+            [name for name in names if name not in self.partition_values]
+        ):
+            with translate_errors(self.path):
                 batch.validate(full=True)
-                row_count += batch.num_rows
-                yield pl.DataFrame(
-                    [self._convert_column(name, self._get_column(batch, name)) for name in names]
-                )
+                columns_read = [self._convert_column(name, self._get_column(batch, name)) for name in names]
+            row_count += batch.num_rows
+            yield pl.DataFrame(columns_read)
         if row_count != self.row_count:
             raise DataError(f"cannot read {self.path}: it has {row_count} of its {self.row_count} rows")
+
+    def _iterate_record_batches(self, columns: list[str]) -> Iterator[pa.RecordBatch]:
+        if self.delta:
+            yield from self.delta.iterate_batches(columns)
+            return
+        with self._open_file() as file:
+            yield from file.iter_batches(BATCH_ROW_COUNT, columns=columns, use_threads=False)
 
     @contextlib.contextmanager
     def _open_file(self) -> Iterator[parquet.ParquetFile]:
@@ -152,8 +179,8 @@ class ParquetReader:
             yield parquet_file
 
     def _get_column(self, batch: pa.RecordBatch, name: str) -> pa.Array:
-        if name in self._stored_names:
-            return batch[self._stored_names[name]]
+        if name not in self.partition_values:
+            return batch[name]
         value = pa.scalar(self.partition_values[name], pa.string()).cast(self.column_types[name])
         return pa.repeat(value, batch.num_rows)
 

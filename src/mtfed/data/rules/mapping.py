@@ -71,6 +71,10 @@ class CodeMapping:
                 return rule
         return None
 
+    def get_mapped_code(self, local_code: str) -> str:
+        """Return the schema's name for `local_code` in any unit, or else `local_code`."""
+        return self.renamed_codes.get(self.get_key(local_code), local_code) if self.rules else local_code
+
     def merge_rules(self, local_code: str) -> MappingRule:
         """Return the rule of `local_code` without a unit, which is verified if the line of any unit is."""
         key = self.get_key(local_code)

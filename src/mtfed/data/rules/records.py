@@ -5,6 +5,7 @@ that makes an event known earlier than the default does.
 """
 
 import contextlib
+import functools
 import re
 import tomllib
 from datetime import datetime, timedelta, timezone, tzinfo
@@ -17,6 +18,7 @@ import tomli_w
 from msgspec import Meta
 from msgspec.structs import replace
 
+from mtfed.data.rules.columns import HeaderRules
 from mtfed.protocol.base import Count, Struct
 from mtfed.protocol.errors import DataError
 from mtfed.storage.files import write_atomically
@@ -30,12 +32,37 @@ _USER_HEADER = """\
 _GENERATED_MARKER = "# mtfed rewrites the rest of this file. It keeps the values, but not the comments.\n"
 _GENERATED_KEYS = ("columns", "proposed")
 _FIXED_OFFSET = re.compile(r"([+-])([01]\d):([0-5]\d)")
+OPPOSITE_FIELDS = (
+    ("date_codes", "time_codes"),
+    ("static_codes", "timed_codes"),
+    ("flag_codes", "measurement_codes"),
+    ("excluded_statuses", "included_statuses"),
+)
 
 OffsetSeconds = Annotated[int, Meta(ge=-18 * 3600, le=18 * 3600)]
 
 
-class StatedRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """What the user declares. Codes are local codes, in any spelling."""
+class CodeRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The rules that may be stated or proposed. Codes are local codes, in any spelling."""
+
+    date_codes: tuple[str, ...] = ()
+    """00:00 stands for a date."""
+    static_codes: tuple[str, ...] = ()
+    """An event without a time is known at every prediction time."""
+    timed_codes: tuple[str, ...] = ()
+    """An event without a time is ignored."""
+    flag_codes: tuple[str, ...] = ()
+    """`None` is a negative result, and not a missing one."""
+    measurement_codes: tuple[str, ...] = ()
+    """A word such as "positive" is not the value 1, unless the schema has a `kind`."""
+    placeholder_times: dict[str, datetime] = {}
+    """By code, a further time that stands for an unknown one."""
+    label_codes: dict[str, str] = {}
+    """The task whose labels each code repeats. Such a code is no feature, in any batch."""
+
+
+class StatedRules(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
+    """What the user declares."""
 
     time_zone: str | None = None
     """The hospital's IANA zone, or a fixed offset such as +08:00. Its days bound the dates of UTC data."""
@@ -44,52 +71,49 @@ class StatedRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
     times_in_utc: bool = False
     """Whether timestamps without a zone are in UTC, and not in local time."""
     times: Literal["calendar", "relative"] | None = None
-    """Relative times count from an origin, such as 1970-01-01, and have no dates and no placeholders."""
+    """Relative times count from an origin, such as 1970-01-01, and have no placeholder dates."""
     midnight: Literal["date", "time"] | None = None
     """What 00:00 means for a code that is not in `date_codes` or `time_codes`, stated or proposed."""
     label_midnight: Literal["date", "time"] | None = None
     """What 00:00 UTC means in another tool's labels."""
-    date_codes: tuple[str, ...] = ()
     time_codes: tuple[str, ...] = ()
-    static_codes: tuple[str, ...] = ()
-    """An event without a time is known at every prediction time."""
-    timed_codes: tuple[str, ...] = ()
-    """An event without a time is ignored."""
+    """00:00 is a time of day."""
+    category_codes: tuple[str, ...] = ()
+    """A result such as 4280 is a category, and not a number."""
     excluded_statuses: tuple[str, ...] = ()
     included_statuses: tuple[str, ...] = ()
     ignored_modifiers: tuple[str, ...] = ()
     """The columns of MEDS's `code_modifier_columns` that do not change a code."""
 
+    def __post_init__(self) -> None:
+        for first, second in OPPOSITE_FIELDS:
+            if common := set(getattr(self, first)) & set(getattr(self, second)):
+                raise ValueError(f"{min(common)!r} is in both {first} and {second}")
 
-class Proposal(Struct, frozen=True, kw_only=True, omit_defaults=True):
+
+class Proposal(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
     """What the rows of one batch showed. It applies to that batch and to later ones."""
 
     batch: Count = 0
     """Another tool's rows are in batch 0."""
     time_zones: tuple[str, ...] = ()
-    """The zones that agree with the first UTC offsets. They apply to all batches."""
+    """The zones that agree with the UTC offsets, unless an earlier one does. They apply to all batches."""
     times: Literal["calendar"] | None = None
-    date_codes: tuple[str, ...] = ()
-    static_codes: tuple[str, ...] = ()
-    timed_codes: tuple[str, ...] = ()
-    measurement_codes: tuple[str, ...] = ()
-    """A word such as "positive" is not their value 1, unless the schema has a `kind`."""
-    placeholder_times: dict[str, datetime] = {}
-    """By code, a further time that stands for an unknown one."""
-    label_codes: dict[str, str] = {}
-    """The task whose labels each code repeats. Such a code is no feature, in any batch."""
 
 
 class DataRules(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     stated: StatedRules = StatedRules()
-    columns: dict[str, str] = {}
-    """By name, the role of a source column in an import."""
+    columns: tuple[HeaderRules, ...] = ()
     proposed: tuple[Proposal, ...] = ()
 
     def add_proposal(self, proposal: Proposal) -> "DataRules":
         is_empty = proposal == Proposal(batch=proposal.batch)
         return self if is_empty else replace(self, proposed=(*self.proposed, proposal))
+
+    def list_sections(self, batch: int) -> list[CodeRules]:
+        """List the stated rules, and the proposals that apply to `batch`."""
+        return [self.stated, *(item for item in self.proposed if item.batch <= batch)]
 
     def remove_batch(self, batch: int) -> "DataRules":
         return replace(self, proposed=tuple(item for item in self.proposed if item.batch != batch))
@@ -121,6 +145,7 @@ def read_rules(path: Path) -> DataRules | None:
     return rules
 
 
+@functools.lru_cache(maxsize=2)
 def _parse_rules(text: str) -> DataRules:
     return msgspec.convert(tomllib.loads(text), DataRules)
 

@@ -4,16 +4,16 @@ import io
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
 import polars as pl
 
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY
-from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.meds.parquet import translate_errors
 from mtfed.data.meds_writer import write_table
 from mtfed.data.store import batches
+from mtfed.data.store.batches import ChangeCounts
 from mtfed.data.store.facts import EventSource
 from mtfed.data.store.shards import (
     Shard,
@@ -21,6 +21,7 @@ from mtfed.data.store.shards import (
     complete_event_rows,
     concatenate_rows,
     get_time_column,
+    read_all_columns,
     read_shard,
     write_shard,
 )
@@ -33,15 +34,6 @@ GROUP_ROW_COUNT = 2_000_000
 _SPOOL_ROW_GROUP_SIZE = 16_384
 _THREAD_COUNT = 4
 _SOURCE_LABEL_COLUMNS = ("utc_offset_seconds", "source_index", "source_line")
-
-
-@dataclass
-class ChangeCounts:
-    added_row_count: int = 0
-    replaced_row_count: int = 0
-    """The stored rows that added rows with the same key replaced."""
-    unchanged_row_count: int = 0
-    """The imported rows that were stored already."""
 
 
 Merger = Callable[[Sequence[Shard], pl.DataFrame], tuple[pl.Series, pl.DataFrame]]
@@ -121,9 +113,7 @@ class BatchWriter:
         stored = rows.clear()
         if path := self.update.find_file(name):
             with translate_errors(path):
-                file = ParquetReader(path)
-                frames = file.iterate_batches(list(file.column_types))
-                stored = pl.concat([stored, *frames], how="diagonal_relaxed")
+                stored = pl.concat([stored, read_all_columns(path)], how="diagonal_relaxed")
                 rows = rows.join(
                     stored.select(key).cast(rows.select(key).schema), key, "anti", maintain_order="left"
                 )
@@ -132,10 +122,20 @@ class BatchWriter:
             write_table(self._stage_part(batches.ADDED_DIRECTORY, name), rows.select(key))
 
     def write_record(
-        self, sources: Sequence[batches.SourceRecord] = (), *, has_offsets: bool | None = None
+        self,
+        sources: Sequence[batches.SourceRecord] = (),
+        *,
+        has_offsets: bool | None = None,
+        is_initial: bool = False,
+        label_columns: Mapping[str, Sequence[str]] = {},
     ) -> None:
         record = batches.BatchRecord(
-            number=self.number, created_at=datetime.now(UTC), sources=tuple(sources), has_offsets=has_offsets
+            number=self.number,
+            created_at=datetime.now(UTC),
+            sources=tuple(sources),
+            has_offsets=has_offsets,
+            is_initial=is_initial,
+            label_columns={task: tuple(names) for task, names in label_columns.items()},
         )
         self.update.write_file(f"{self._name}/{batches.RECORD_FILE}", format_json(record))
         subject_ids = pl.concat(self._subject_ids).unique().sort()

@@ -8,13 +8,14 @@
 - `replaced/`: the rows and files that those replaced, under the name of the file that had them.
 """
 
+from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from mtfed.protocol.base import Count, Digest, Struct
+from mtfed.protocol.base import Count, Digest, Struct, T
 from mtfed.protocol.errors import DataError
 
 BATCHES_DIRECTORY = "batches"
@@ -25,10 +26,21 @@ REPLACED_DIRECTORY = "replaced"
 MIGRATED_BATCH_NUMBER = 0
 
 
+@dataclass
+class ChangeCounts:
+    added_row_count: int = 0
+    replaced_row_count: int = 0
+    """The stored rows that added rows with the same key replaced."""
+    unchanged_row_count: int = 0
+    """The imported rows that were stored already."""
+
+
 class SourceRecord(Struct, frozen=True, kw_only=True):
     path: str
     digest: Digest | None = None
-    """Of the file's content, and of the options and column roles with which it was read."""
+    """Of the file's content."""
+    options_digest: Digest | None = None
+    """Of the options and column roles with which the file was read, if they are known."""
     modification_time_ns: int | None = None
 
 
@@ -37,6 +49,10 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     number: Count
     created_at: datetime
     sources: tuple[SourceRecord, ...] = ()
+    label_columns: dict[str, tuple[str, ...]] = {}
+    """By task, the names of the columns that have held its labels, in this batch or an earlier one."""
+    is_initial: bool = False
+    """Whether the import created the directory."""
     has_offsets: bool | None = None
     """Whether the times of day state UTC offsets. It is None if the batch has none."""
 
@@ -52,7 +68,18 @@ def list_batch_numbers(directory: Path) -> list[int]:
 
 def read_batch_record(directory: Path, number: int) -> BatchRecord:
     path = directory / format_batch_name(number) / RECORD_FILE
+    if (record := read_record(path, BatchRecord)) is None:
+        raise DataError(
+            f"{path} is missing. Restore it, or delete its directory to give up undoing that import"
+        )
+    return record
+
+
+def read_record(path: Path, record_type: type[T]) -> T | None:
+    """Return None if there is no JSON file at `path`."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=BatchRecord)
+        return msgspec.json.decode(path.read_bytes(), type=record_type)
+    except FileNotFoundError:
+        return None
     except (OSError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error

@@ -5,7 +5,7 @@ not define are null, and a file may lack a column that has no value.
 """
 
 from collections.abc import Iterator
-from datetime import datetime, timedelta
+from datetime import timedelta
 from typing import Protocol
 
 import polars as pl
@@ -13,7 +13,6 @@ import polars as pl
 from mtfed.data.features import BIRTH_CODE
 
 TIME_TYPE = pl.Datetime("us")
-OFFSET_ORIGIN = datetime(2000, 1, 1)
 
 INSTANT, DATE, MONTH, YEAR, OFFSET, NO_TIME = "instant", "date", "month", "year", "offset", "none"
 """The values of `time_kind`. An `INSTANT` was written with a time of day, which may be 00:00."""

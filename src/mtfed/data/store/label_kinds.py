@@ -29,12 +29,16 @@ def encode_label_kinds(rows: pl.DataFrame) -> dict[bytes, bytes]:
     return {_FOOTER_KEY: msgspec.json.encode(record)}
 
 
+def has_label_kinds(file: ParquetReader) -> bool:
+    return _FOOTER_KEY in file.footer_entries
+
+
 def read_label_kinds(file: ParquetReader, rows: pl.DataFrame) -> pl.Series:
     """Return `time_kind`, which is null for another tool's timestamps.
 
     `rows` are all rows of the label `file`, in its order and with their stored types.
     """
-    if _FOOTER_KEY in file.footer_entries:
+    if has_label_kinds(file):
         try:
             record = msgspec.json.decode(file.footer_entries[_FOOTER_KEY], type=_KindRecord)
         except msgspec.DecodeError as error:

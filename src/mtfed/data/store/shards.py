@@ -19,7 +19,7 @@ from mtfed.data.store.label_kinds import encode_label_kinds, read_label_kinds
 from mtfed.data.store.updates import Update
 from mtfed.protocol.errors import DataError
 
-SHARD_ROW_COUNT = 200_000
+SHARD_ROW_COUNT = 100_000
 INDEX_DIRECTORY = "batches/index"
 """A cache. A shard whose size or modification time differs from its entry is read again."""
 
@@ -43,6 +43,14 @@ class Shard:
 
 def get_time_column(columns: Iterable[str]) -> str:
     return "time" if "code" in columns or "prediction_time" not in columns else "prediction_time"
+
+
+def read_all_columns(path: Path) -> pl.DataFrame:
+    """The result has no columns if the file has no rows."""
+    with translate_errors(path):
+        file = ParquetReader(path)
+        frames = list(file.iterate_batches(list(file.column_types)))
+        return pl.concat(frames) if frames else pl.DataFrame()
 
 
 def read_shard(path: Path) -> Shard:
@@ -90,12 +98,13 @@ def concatenate_rows(stored: pl.DataFrame, added: pl.DataFrame) -> pl.DataFrame:
 class ShardSet:
     """The files under the directory `name`, such as `data` or `labels/sepsis`, as `update` changes them."""
 
-    def __init__(self, update: Update, name: str) -> None:
+    def __init__(self, update: Update, name: str, *, is_read_only: bool = False) -> None:
         self.name, self._update = name, update
         self._time_column = "time" if name == EVENTS_DIRECTORY else "prediction_time"
         self._index_name = f"{INDEX_DIRECTORY}/{name}.parquet"
         paths = list_parquet_files(update.directory / name)
-        self._refuse_table_formats(paths)
+        if not is_read_only:
+            self._refuse_table_formats(paths)
         names = [path.relative_to(update.directory).as_posix() for path in paths]
         self._names = {name for name in names if update.find_file(name)}
         self._stored_index = _INDEX_SCHEMA.to_frame()
@@ -139,7 +148,8 @@ class ShardSet:
     def read_shard(self, name: str) -> Shard:
         if (path := self._update.find_file(name)) and (ParquetReader(path).row_count):
             shard = read_shard(path)
-            if shard.zone or not self.zone or (self.index.filter("has_times", name=name, zone=None).height):
+            has_timestamps = pa.types.is_timestamp(shard.column_types[self._time_column])
+            if shard.zone or not self.zone or (has_timestamps and shard.rows[self._time_column].count()):
                 return shard
             return Shard(shard.rows, {**shard.column_types, **self._create_time_types()})
         return Shard(pl.DataFrame(schema={"subject_id": pl.Int64}), self._create_time_types())

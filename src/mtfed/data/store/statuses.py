@@ -1,12 +1,18 @@
 """The known values of a status column: whether the row's event took place, and its result is valid."""
 
+from collections.abc import Sequence
+
 import polars as pl
 
+from mtfed.data.rules.records import StatedRules
+
+_STATUS = pl.col("status")
 _EXCLUDED_PATTERN = (
     r"\b(?:not|no show|never|undone|error|erroneous|cancell?ed|cancel|deleted?|void(?:ed)?|invalid(?:ated)?"
     r"|retracted|withdrawn|rejected|refuted|ruled out|rewritten|superseded|duplicate|wrong|hold|held|withheld"
     r"|refused|declined|missed|omitted|skipped|aborted|revoked|unverify|inerror|noshow|notgiven|notdone"
-    r"|storniert|gelöscht|annulée?|anulad[oa]|cancelad[oa])\b|作废|取消|撤销|删除|未执行|未给|拒绝|退[药检]"
+    r"|storniert|gelöscht|annulée?|anulad[oa]|cancelad[oa])\b|^delayed$"
+    r"|作废|取消|撤销|删除|未执行|未给|拒绝|退[药检]"
 )
 _INCLUDED_PATTERN = (
     r"\b(?:final(?:ized)?|preliminary|prelim|amended|corrected|appended|modified|edited|verified|validated"
@@ -15,7 +21,8 @@ _INCLUDED_PATTERN = (
     r"|recurrence|relapse|remission|confirmed|provisional|in progress|in process|arrived|administered|given"
     r"|taken|applied|flushed|started|restarted|stopped|paused|changed?|changedose|new bag|bolus|infusing"
     r"|removed|assessed|discontinued|reconciliation|in other location|dispensed|ok|normal|abnormal|critical"
-    r"|high|low|endbefund|validiert|validée?|validad[oa])\b|^[fcp]$|已(?:审核|执行|完成|发布|报告|确认)|正常"
+    r"|read|high|low|endbefund|validiert|validée?|validad[oa])\b|^[fcp]$"
+    r"|已(?:审核|执行|完成|发布|报告|确认)|正常"
 )
 
 
@@ -24,14 +31,27 @@ def normalize_status(status: pl.Expr) -> pl.Expr:
     return status.cast(pl.String).str.strip_chars().str.to_lowercase()
 
 
-def is_excluded_status(status: pl.Expr) -> pl.Expr:
-    """Select statuses such as `entered-in-error` and `Not Given`. A null one is not excluded."""
-    return _split_words(status).str.contains(_EXCLUDED_PATTERN).fill_null(False)
+def list_excluded_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series:
+    """List the `statuses` that mark a row as no event, such as `entered-in-error` and `Not Given`."""
+    is_excluded = _split_words(_STATUS).str.contains(_EXCLUDED_PATTERN) & ~_is_listed(
+        stated.included_statuses
+    )
+    return _filter_distinct(statuses, is_excluded | _is_listed(stated.excluded_statuses))
 
 
-def is_known_status(status: pl.Expr) -> pl.Expr:
-    return is_excluded_status(status) | _split_words(status).str.contains(_INCLUDED_PATTERN).fill_null(True)
+def list_unknown_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series:
+    is_known = _split_words(_STATUS).str.contains(f"{_EXCLUDED_PATTERN}|{_INCLUDED_PATTERN}")
+    is_stated = _is_listed((*stated.included_statuses, *stated.excluded_statuses))
+    return _filter_distinct(statuses, ~is_known & ~is_stated)
+
+
+def _filter_distinct(statuses: pl.Series, condition: pl.Expr) -> pl.Series:
+    return statuses.cast(pl.String).drop_nulls().unique().to_frame("status").filter(condition).to_series()
+
+
+def _is_listed(names: Sequence[str]) -> pl.Expr:
+    return normalize_status(_STATUS).is_in([name.strip().lower() for name in names])
 
 
 def _split_words(status: pl.Expr) -> pl.Expr:
-    return normalize_status(status).str.replace_all(r"[\W_]+", " ")
+    return normalize_status(status).str.normalize("NFKC").str.replace_all(r"[\W_]+", " ")

@@ -8,7 +8,8 @@
 | `manifest.json` | The version's manifest |
 | `definition.json` | The encoder's name, its layout and the feature schema |
 | `recalibration.json` | From format 2: the `Recalibration` of each head that a hospital changed |
-| `PRIVACY.txt` | With `recalibration.json`: a notice that the export depends on that hospital's data |
+| `rules.toml` | From format 4: the rules by which that hospital's rows were read |
+| `PRIVACY.txt` | With either of those: a notice that the export depends on that hospital's data |
 
 One rename to `.committed-export` commits a new export, whose files then replace the old ones. Until all of
 them have, a reader takes the others from that directory.
@@ -30,6 +31,7 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
+from mtfed.data.rules.records import DataRules, format_rules, read_rules
 from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.base import (
     Count,
@@ -61,6 +63,7 @@ _SUMMARY_FILE_NAME = "export.json"
 _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
 _RECALIBRATION_FILE_NAME = "recalibration.json"
+_RULES_FILE_NAME = "rules.toml"
 _NOTICE_FILE_NAME = "PRIVACY.txt"
 _COMMITTED_DIRECTORY_NAME = ".committed-export"
 _LOCK_TIMEOUT_SECONDS = 60.0
@@ -68,11 +71,13 @@ _LOCK_TIMEOUT_SECONDS = 60.0
 _NOTICE = b"""\
 The heads that recalibration.json lists were fitted to one hospital's patient data. Their parameters and the
 figures in that file can reveal single patients and their labels, and no minimum count or privacy budget
-protects them. Handle this directory as you handle those records.
+protects them. rules.toml names the hospital's codes.
+Handle this directory as you handle those records.
 
 To pass the model on, use `mtfed site export --shared`, which writes the federation's version unchanged.
 """
-_OPTIONAL_FILE_NAMES = {_TRAINING_STATE_FILE_NAME, _RECALIBRATION_FILE_NAME, _NOTICE_FILE_NAME}
+_PRIVATE_FILE_NAMES = {_RECALIBRATION_FILE_NAME, _RULES_FILE_NAME}
+_OPTIONAL_FILE_NAMES = {_TRAINING_STATE_FILE_NAME, *_PRIVATE_FILE_NAMES, _NOTICE_FILE_NAME}
 
 
 class TaskSummary(Struct, frozen=True, kw_only=True):
@@ -135,6 +140,8 @@ class Export:
     recalibrations: Mapping[str, Recalibration] = field(default_factory=dict)
     manifest_hash: Digest | None = None
     """The signed one. A manifest that an earlier release stored can have other bytes if encoded again."""
+    rules: DataRules | None = None
+    """Those of the site that wrote the export. They apply to every directory that it scores."""
 
     @functools.cached_property
     def model_hash(self) -> Digest:
@@ -208,9 +215,12 @@ def write_export(output_directory: Path, export: Export) -> None:
         documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
+    if export.rules is not None:
+        documents[_RULES_FILE_NAME] = format_rules(export.rules)
+    is_private = bool(documents.keys() & _PRIVATE_FILE_NAMES)
     is_extended = documents.keys() & _OPTIONAL_FILE_NAMES or model.specification
     summary = ExportSummary(
-        format_version=4 if export.recalibrations or model.linear_paths else 2 if is_extended else 1,
+        format_version=4 if is_private or model.linear_paths else 2 if is_extended else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=export.model_hash,
@@ -226,9 +236,9 @@ def write_export(output_directory: Path, export: Export) -> None:
         },
         head_names=tuple(sorted(model.heads)),
     )
-    if export.recalibrations:
+    if is_private:
         documents[_NOTICE_FILE_NAME] = _NOTICE
-    mode = 0o600 if export.recalibrations else 0o644  # A changed head can reveal single patients.
+    mode = 0o600 if is_private else 0o644  # A changed head can reveal single patients.
     with (
         translate_write_errors(output_directory),
         create_staging_directory(output_directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS) as temporary_path,
@@ -247,7 +257,7 @@ def _move_committed_files(directory: Path) -> None:
     committed_directory = directory / _COMMITTED_DIRECTORY_NAME
     if (summary_path := committed_directory / _SUMMARY_FILE_NAME).exists():
         names = [_TENSORS_FILE_NAME, *_read_json(summary_path, ExportSummary).file_hashes]
-        if _RECALIBRATION_FILE_NAME in names:
+        if _PRIVATE_FILE_NAMES.intersection(names):
             names.append(_NOTICE_FILE_NAME)
         for path in sorted(committed_directory.iterdir(), key=lambda path: path.name != _NOTICE_FILE_NAME):
             if path.name in names:
@@ -318,28 +328,29 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
     }
     model = Model(encoder, heads, specification=specification, linear_paths=linear_paths)
     if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
-        try:
-            training_state = find_file(_TRAINING_STATE_FILE_NAME).read_bytes()
-        except OSError as error:
-            raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
+        training_state = _read_file(find_file(_TRAINING_STATE_FILE_NAME))
         model = add_training_state(definition.layout, model, training_state)
-    file_names = [_MANIFEST_FILE_NAME, _DEFINITION_FILE_NAME]
+    file_names = [
+        _MANIFEST_FILE_NAME,
+        _DEFINITION_FILE_NAME,
+        *_PRIVATE_FILE_NAMES & summary.file_hashes.keys(),
+    ]
     recalibrations: dict[str, Recalibration] = {}
     if _RECALIBRATION_FILE_NAME in summary.file_hashes:
-        file_names.append(_RECALIBRATION_FILE_NAME)
         recalibrations = _read_json(find_file(_RECALIBRATION_FILE_NAME), dict[Name, Recalibration])
     hashes = {
         _TENSORS_FILE_NAME: (hash_model(_restore_heads(path, model, recalibrations)), manifest.model_hash)
     }
     for name in file_names:
-        hashes[name] = (hash_bytes(find_file(name).read_bytes()), summary.file_hashes.get(name, "none"))
+        hashes[name] = (hash_bytes(_read_file(find_file(name))), summary.file_hashes.get(name, "none"))
     for file_name, (actual, expected) in hashes.items():
         if actual != expected:
             raise VerificationError(
                 f"{find_file(file_name)} has hash {actual}, but version {summary.version} records "
                 f"{expected}; export the version again"
             )
-    return Export(definition, manifest, model, recalibrations, summary.manifest_hash)
+    rules = read_rules(find_file(_RULES_FILE_NAME)) if _RULES_FILE_NAME in summary.file_hashes else None
+    return Export(definition, manifest, model, recalibrations, summary.manifest_hash, rules)
 
 
 def check_encoder_is_permitted(export: Export, permitted_encoder: str | None) -> None:
@@ -383,6 +394,13 @@ def _write_tensors(path: Path, tensors: dict[str, torch.Tensor], *, mode: int) -
         raise StorageError(f"cannot write {path}: {error}") from error
     path.chmod(mode)
     synchronize_path(path)
+
+
+def _read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
 
 
 def _read_json(path: Path, value_type: type[T]) -> T:

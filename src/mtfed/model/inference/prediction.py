@@ -13,15 +13,18 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.labels.scale import find_conflicting_units, has_clipped_mean
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.meds.identifiers import read_original_identifiers
-from mtfed.data.meds.reader import ROW_KEY, MedsReader
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.output import stage_output
+from mtfed.data.rules.mapping import read_directory_mapping
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs
 from mtfed.model.inference.export import Export, Recalibration, shift_head, write_export
+from mtfed.model.inference.input_checks import InputChecker
 from mtfed.model.inference.prediction_files import write_prediction_files
 from mtfed.model.inference.recalibration import (
     RECALIBRATION_SUBJECT_COUNT,
@@ -29,11 +32,14 @@ from mtfed.model.inference.recalibration import (
     fit_offset,
 )
 from mtfed.model.losses import create_task_loss
-from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
+from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.tasks import create_task_type
+
+_USUAL_SUSPECT_FRACTION = 0.02
+"""Any large cohort has some entry errors. Up to this fraction of its rows, only the rows are marked."""
 
 
 class Predictor:
@@ -86,29 +92,40 @@ class Predictor:
         `tasks`, else from those of the model's other tasks, else from each subject's last event.
         The columns are `subject_id`, `original_subject_id`, `prediction_time`, `task`, `prediction` (a
         probability, or a value in the label's unit), `label` (null if unknown), `is_stale`, `has_events`
-        (false if the subject has no event of the schema), `version` and `model_hash`. A recalibrated export
-        adds `is_recalibrated`.
+        (false if the subject has no event of the schema), `is_input_suspect` with its cause in
+        `input_warning`, `version` and `model_hash`. A recalibrated export adds `is_recalibrated`.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
+        features, rules = self.export.definition.features, self.export.rules
+        checker = InputChecker(features, read_directory_mapping(directory))
         if index_path is None and (
             labelled := self._select_labelled_tasks(directory, self.select_tasks(tasks))
             or self._select_labelled_tasks(directory, self.tasks)
         ):
-            features = self.export.definition.features
             dataset = load_dataset(
-                directory, features=features, tasks=labelled, split=split, includes_unknown_labels=True
+                directory,
+                features=features,
+                tasks=labelled,
+                split=split,
+                includes_unknown_labels=True,
+                rules=rules,
+                observe_events=checker.observe_events,
             )
         else:
             dataset = load_unlabelled_dataset(
                 directory,
-                features=self.export.definition.features,
+                features=features,
                 index_path=None if index_path is None else Path(index_path),
                 split=split,
+                rules=rules,
+                observe_events=checker.observe_events,
             )
         outputs = self.compute_outputs(dataset, selected)
         rows = _identify_rows(directory, dataset)
         assert isinstance(dataset.features, EventFeatures)
         has_events = np.isin(dataset.features.subject_ids, dataset.features.table.arrays.subject_ids)
+        input_warnings = checker.describe_rows(dataset.subject_ids, dataset.features.prediction_times)
+        _warn_of_marked_rows(rows, input_warnings)
         unlabelled = np.full(dataset.row_count, np.nan, dtype=np.float32)
         predictions = pl.concat(
             rows.with_columns(
@@ -117,6 +134,8 @@ class Predictor:
                 label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
                 is_stale=pl.lit(name in self.stale_tasks),
                 has_events=has_events,
+                is_input_suspect=input_warnings.is_not_null(),
+                input_warning=input_warnings,
             ).pipe(_remove_repeated_rows)
             for name, task in selected.items()
         ).with_columns(version=pl.lit(self.version, pl.Int64), model_hash=pl.lit(self.model_hash))
@@ -242,7 +261,13 @@ class Predictor:
     def _load_labelled_rows(
         self, directory: Path, tasks: dict[str, TaskSettings], split: str | None
     ) -> Dataset:
-        return load_dataset(directory, features=self.export.definition.features, tasks=tasks, split=split)
+        return load_dataset(
+            directory,
+            features=self.export.definition.features,
+            tasks=tasks,
+            split=split,
+            rules=self.export.rules,
+        )
 
     def _warn_of_stale_heads(self, task_names: Collection[str]) -> None:
         for name in task_names:
@@ -265,6 +290,16 @@ def _use_float32() -> Iterator[None]:
             yield
     finally:
         torch.set_default_dtype(default_type)
+
+
+def _warn_of_marked_rows(rows: pl.DataFrame, input_warnings: pl.Series) -> None:
+    indexes = input_warnings.is_not_null().arg_true()
+    if len(indexes) > _USUAL_SUSPECT_FRACTION * rows.height:
+        message = (
+            f"{len(indexes):,} of {rows.height:,} rows have is_input_suspect, and may be scored wrongly. "
+            f"The first is of subject {rows['original_subject_id'][indexes[0]]}: {input_warnings[indexes[0]]}"
+        )
+        warnings.warn(message, DataWarning, stacklevel=3)
 
 
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:

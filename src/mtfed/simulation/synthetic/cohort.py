@@ -18,6 +18,7 @@ from mtfed.data.output import (
     stage_output,
     write_federation_files,
 )
+from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, write_rules
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
@@ -208,6 +209,7 @@ class SyntheticCohort:
             codes=pl.Series(self._variant.list_codes()),
             splits=pl.DataFrame({"subject_id": subjects.subject_ids, "split": splits}),
         )
+        write_rules(directory / RULES_FILE, DataRules(stated=StatedRules(midnight="time")))
         self._verify_shifted_codes(directory, events)
 
     def _verify_shifted_codes(self, directory: Path, events: pl.DataFrame) -> None:

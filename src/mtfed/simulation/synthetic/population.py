@@ -11,7 +11,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.meds.reader import TIME_TYPE
+from mtfed.data.store.facts import TIME_TYPE
 from mtfed.simulation.synthetic.catalog import CODES, Variant
 from mtfed.simulation.synthetic.diagnoses import DiagnosisModel
 

@@ -64,10 +64,17 @@ def compare_models(
             f"{directory} has no {HELD_OUT_SPLIT} or {TUNING_SPLIT} split, so under its privacy budget the "
             f"site has trained on every subject; add new subjects in a {HELD_OUT_SPLIT} split to test on"
         )
-    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed, policy=policy)
+    dataset = load_site_dataset(
+        directory, features=definition.features, tasks=allowed, rules_path=state.rules_path, policy=policy
+    )
     if split == HELD_OUT_SPLIT:
         test = load_dataset(
-            directory, features=definition.features, tasks=allowed, split=split, policy=policy
+            directory,
+            features=definition.features,
+            tasks=allowed,
+            split=split,
+            policy=policy,
+            rules=dataset.rules,
         )
     else:
         dataset, test = _split_training_subjects(dataset.training), dataset.validation

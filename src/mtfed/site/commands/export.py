@@ -1,5 +1,6 @@
 """`mtfed site export`: a version that the site has retained. Only a tag needs the coordinator."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from mtfed.data.dataset import SiteDataset, load_site_dataset
@@ -35,9 +36,10 @@ def export_site_version(
     if not is_shared:
         configuration = state.read_configuration()
         configuration.policy.check_encoder(export.definition)
+        dataset = _load_adaptation_dataset(state, configuration, export)
         export = adapt_export(
-            export,
-            _load_adaptation_dataset(configuration, export),
+            replace(export, rules=dataset.rules),
+            dataset,
             device=configuration.resources.device,
             report_progress=report_progress,
         )
@@ -51,7 +53,9 @@ def read_shared_export(state: SiteState, *, tag: str | None, tagged_version: int
     return Export(definition, manifest, model, manifest_hash=record.manifest_hash)
 
 
-def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -> SiteDataset:
+def _load_adaptation_dataset(
+    state: SiteState, configuration: SiteConfiguration, export: Export
+) -> SiteDataset:
     """Bypass the running site's feature cache, which may be that of another version's schema."""
     tasks, policy = (
         export.manifest.settings.tasks,
@@ -59,7 +63,11 @@ def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -
     )
     try:
         return load_site_dataset(
-            configuration.data_directory, features=export.definition.features, tasks=tasks, policy=policy
+            configuration.data_directory,
+            features=export.definition.features,
+            tasks=tasks,
+            rules_path=state.rules_path,
+            policy=policy,
         )
     except DataError as error:
         raise DataError(f"cannot adapt the heads: {error}. An export with --shared reads no data") from error

@@ -117,6 +117,7 @@ def load_permitted_data(
         tasks=tasks,
         policy=_create_read_policy(configuration.policy),
         cache_directory=state.cache_directory,
+        rules_path=state.rules_path,
     )
     ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
     ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)

@@ -1,7 +1,9 @@
 """Deciding whether the numbers of a file have a decimal point or a decimal comma."""
 
+from pathlib import Path
+
 from mtfed.data.sources.csv.numbers import DECIMAL_MARKS
-from mtfed.data.sources.csv.table import CsvTable, Readings
+from mtfed.data.sources.csv.table import Readings
 from mtfed.protocol.errors import DataError
 
 _CONCLUSIVE_CODE_COUNT = 3
@@ -14,10 +16,10 @@ class DecimalMarkResolver:
     one code do not suffice to settle those of another.
     """
 
-    def __init__(self, table: CsvTable, choice: str | None, advice: str) -> None:
+    def __init__(self, path: Path, separator: str, choice: str | None, advice: str) -> None:
         """`advice` tells the user how to remove an ambiguity."""
         self._advice = advice
-        self._path, self._choice, self._separator = table.path, choice, table.separator
+        self._path, self._choice, self._separator = path, choice, separator
         self._evidence: tuple[dict[str, str], ...] = ({}, {})
         """For each decimal mark and code, a description of the first cell that fits only that mark."""
         self._has_grouped_decimal = [False, False]

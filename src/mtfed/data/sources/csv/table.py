@@ -7,7 +7,7 @@ import io
 import itertools
 import re
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -26,6 +26,9 @@ Readings = tuple[T | None, T | None]
 
 MINIMUM_REGULAR_ROW_COUNT = 10
 """A file with fewer complete rows before a short one may have been typed."""
+_BLOCK_ROW_COUNT = 512
+"""More live rows would start the garbage collector."""
+_LINE_BREAK = re.compile(r"\r\n|[\r\n]")
 _QUOTE_ADVICE = "check the quotation marks"
 
 
@@ -54,11 +57,11 @@ class CsvTable:
         path: Path,
         lines: Iterator[str],
         required_columns: Sequence[str],
-        renames: Mapping[str, str],
+        rename_columns: Callable[[Sequence[str]], list[str]],
         has_literal_quotes: bool,
     ) -> None:
         self.path = path
-        self._renames = {normalize_column_name(old): new for old, new in renames.items()}
+        self._rename_columns = rename_columns
         self._header_line, self.separator, self.header = self._find_header(lines, required_columns)
         self.column_names = self._rename_columns(self.header)
         self._last_line = ""
@@ -70,8 +73,7 @@ class CsvTable:
             quoting=csv.QUOTE_NONE if has_literal_quotes else csv.QUOTE_MINIMAL,
         )
         self._first_lines_by_cell_count: dict[int, int] = {}
-        self._width = max(index for index, name in enumerate(self.header) if name.strip()) + 1
-        self.empty_row_count = 0
+        self.width = max(index for index, name in enumerate(self.header) if name.strip()) + 1
 
     def find_column(self, name: str) -> int | None:
         indexes = [
@@ -93,28 +95,54 @@ class CsvTable:
 
     def iterate_cells(self, indexes: Sequence[int]) -> Iterator[tuple[int, list[str]]]:
         """Yield each row's line number and its stripped cells at `indexes`."""
-        header_cells = [self.header[index].strip() for index in indexes]
-        # A concatenated export repeats the header, and may repeat the byte-order mark before it.
-        marked_header_cells = ["\ufeff" * (index == 0) + self.header[index].strip() for index in indexes]
-        line_number = self._header_line + 1
-        try:
-            for row in self._reader:
-                next_line_number = self._header_line + self._reader.line_num + 1
-                cell_count = len(row)
-                if cell_count < self._width:
-                    row += [""] * (self._width - cell_count)
-                cells = [row[index].strip() for index in indexes]
-                if next_line_number > line_number + 1:
-                    self._check_quoted_lines(line_number, row, indexes)
-                if not any(cells):
-                    self.empty_row_count += 1
-                elif cells != header_cells and cells != marked_header_cells:
-                    if cell_count > self._width or cell_count not in self._first_lines_by_cell_count:
-                        self._check_cell_count(line_number, row[:cell_count], indexes)
+        for line_numbers, rows in self.iterate_blocks(indexes):
+            for line_number, row in zip(line_numbers, rows, strict=True):
+                if self._is_data_row(cells := [row[index].strip() for index in indexes], indexes):
                     yield line_number, cells
-                line_number = next_line_number
-        except csv.Error as error:
-            raise QuotingError(f"{self.path}, line {line_number}: {error}; {_QUOTE_ADVICE}") from error
+
+    def iterate_blocks(self, indexes: Sequence[int]) -> Iterator[tuple[Sequence[int], list[list[str]]]]:
+        """Yield line numbers and rows of `width` cells, among which may be empty rows and repeated headers.
+
+        Only a block with an irregular row is checked row by row. `indexes` are the columns that are read.
+        """
+        while True:
+            start, rows = self._header_line + self._reader.line_num + 1, list[list[str]]()
+            try:
+                rows.extend(itertools.islice(self._reader, _BLOCK_ROW_COUNT))
+            except csv.Error as error:
+                line_number = self._check_rows(start, rows, indexes)[-1]
+                raise QuotingError(f"{self.path}, line {line_number}: {error}; {_QUOTE_ADVICE}") from error
+            if not rows:
+                return
+            line_numbers = range(start, self._header_line + self._reader.line_num + 1)
+            is_regular = len(line_numbers) == len(rows) and set(map(len, rows)) == {self.width}
+            if is_regular and self.width in self._first_lines_by_cell_count:
+                yield line_numbers, rows
+            else:
+                yield self._check_rows(start, rows, indexes)[:-1], rows
+
+    def _check_rows(self, start: int, rows: list[list[str]], indexes: Sequence[int]) -> list[int]:
+        """Give each row `width` cells. Return their line numbers from `start`, and then the next one."""
+        line_numbers = [start]
+        for row in rows:
+            line_number, cell_count = line_numbers[-1], len(row)
+            break_count = len(_LINE_BREAK.findall(" ".join(row)))
+            line_numbers.append(line_number + 1 + break_count)
+            row += [""] * (self.width - cell_count)
+            if break_count:
+                self._check_quoted_lines(line_number, row, indexes)
+            is_new_count = cell_count > self.width or cell_count not in self._first_lines_by_cell_count
+            if is_new_count and self._is_data_row([row[index].strip() for index in indexes], indexes):
+                self._check_cell_count(line_number, row[:cell_count], indexes)
+            del row[self.width :]
+        return line_numbers
+
+    def _is_data_row(self, cells: list[str], indexes: Sequence[int]) -> bool:
+        """A concatenated export repeats the header, and may repeat the byte-order mark before it."""
+        pairs = zip(cells, indexes, strict=True)
+        return any(cells) and any(
+            cell.lstrip("\ufeff") != self.header[index].strip() for cell, index in pairs
+        )
 
     def check_complete_row(self, line_number: int) -> None:
         """Refuse the row at `line_number` if it is the only short one, and no line terminator follows it."""
@@ -133,7 +161,7 @@ class CsvTable:
     def get_unterminated_cell(self) -> tuple[int, str] | None:
         """Return the line number and the cell in the last column, if the file has ended within that cell."""
         line = self._last_line
-        if line.endswith(("\n", "\r", '"')) or line.count(self.separator) + 1 < self._width:
+        if line.endswith(("\n", "\r", '"')) or line.count(self.separator) + 1 < self.width:
             return None
         return self._header_line + self._reader.line_num, line.rpartition(self.separator)[2].strip()
 
@@ -148,7 +176,7 @@ class CsvTable:
         for line in (line for cell in row for line in cell.splitlines()[1:]):
             cells = line.split(self.separator)
             if len(cells) >= min(len(indexes), 3) and (
-                (len(cells) >= self._width and self.separator != ",")
+                (len(cells) >= self.width and self.separator != ",")
                 or any(_mask_numbers(cell) == shapes.get(index) for index, cell in enumerate(cells))
             ):
                 raise QuotingError(
@@ -164,23 +192,20 @@ class CsvTable:
         if len(first_lines) > 1 and max(first_lines) > len(self.header):
             cell_count = max(first_lines)
             line_number = first_lines[cell_count]
-        elif cell_count <= self._width or not (
+        elif cell_count <= self.width or not (
             "".join(row[len(self.header) :]).strip() or self._has_split_number(row, max(indexes))
         ):
             return
         raise DataError(
-            f"{self.path}, line {line_number} has {cell_count} cells, but the header has {self._width}; "
+            f"{self.path}, line {line_number} has {cell_count} cells, but the header has {self.width}; "
             f"quote each cell that contains {self.separator!r}, such as a name or a number"
         )
 
     def _has_split_number(self, row: list[str], index: int) -> bool:
-        has_surplus_cell = len(row) > len(self.header) or index + 1 == self._width
+        has_surplus_cell = len(row) > len(self.header) or index + 1 == self.width
         return (
             self.separator == "," and has_surplus_cell and row[index].isdigit() and row[index + 1].isdigit()
         )
-
-    def _rename_columns(self, cells: Sequence[str]) -> list[str]:
-        return [self._renames.get(normalize_column_name(cell), cell).strip() for cell in cells]
 
     def _find_header(
         self, lines: Iterator[str], required_columns: Sequence[str]
@@ -204,6 +229,10 @@ class CsvTable:
         )
 
 
+def _strip_cells(cells: Sequence[str]) -> list[str]:
+    return [cell.strip() for cell in cells]
+
+
 def _mask_numbers(cell: str) -> str:
     return re.sub(r"\d[\d.]*", "0", cell.strip())
 
@@ -215,7 +244,7 @@ def open_table(
     *,
     encoding: str = "utf-8",
     encoding_advice: str = "save it as UTF-8",
-    renames: Mapping[str, str] = {},
+    rename_columns: Callable[[Sequence[str]], list[str]] = _strip_cells,
     has_literal_quotes: bool = False,
 ) -> Iterator[tuple[CsvTable, BinaryIO]]:
     """Yield the table and the underlying file, whose position measures progress. `.gz` is decompressed."""
@@ -227,7 +256,7 @@ def open_table(
             except LookupError as error:
                 raise ConfigurationError(f"unknown encoding {encoding!r}") from error
             with text:
-                yield CsvTable(path, text, required_columns, renames, has_literal_quotes), file
+                yield CsvTable(path, text, required_columns, rename_columns, has_literal_quotes), file
     except UnicodeError as error:
         raise DataError(f"{path} is not CSV text in encoding {encoding}; {encoding_advice}") from error
     except (FileNotFoundError, IsADirectoryError) as error:

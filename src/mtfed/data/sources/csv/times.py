@@ -8,7 +8,7 @@ import functools
 import re
 import unicodedata
 from datetime import UTC, datetime, timedelta, tzinfo
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from mtfed.data.sources.csv.table import Readings
 
@@ -38,6 +38,10 @@ _PARTS = re.compile(
     """,
     re.VERBOSE,
 )
+_PARTIAL_DATE = re.compile(
+    r"(?P<year>(?:18|19|2[0-2])\d\d)(?:年|[-/年](?P<month>0?[1-9]|1[0-2])月?)?"
+    r"|(?P<first_month>0?[1-9]|1[0-2])[-/](?P<last_year>(?:18|19|2[0-2])\d\d)"
+)
 _NUMBER = re.compile(r"[-+]?\d+([.,]\d+)?")
 _ZONE_OFFSET = re.compile(r"([-+])(\d{1,2}?):?(\d\d)?$")
 
@@ -47,6 +51,8 @@ class TimeCell(NamedTuple):
     """Day first and month first."""
     has_time_of_day: bool = True
     has_century: bool = True
+    period: Literal["month", "year"] | None = None
+    """It is set for a partial date, whose readings are the period's start."""
 
 
 def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
@@ -58,6 +64,10 @@ def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
             time = datetime.fromisoformat(text)
             return TimeCell((time, time))
     text = unicodedata.normalize("NFKC", text).casefold()
+    if match := _PARTIAL_DATE.fullmatch(text):
+        month = match["month"] or match["first_month"]
+        start = datetime(int(match["year"] or match["last_year"]), int(month or 1), 1)
+        return TimeCell((start, start), has_time_of_day=False, period="month" if month else "year")
     if (match := _PARTS.fullmatch(_COMPACT_DATE.sub(r"\1-\2-\3 ", text))) is None:
         if _NUMBER.fullmatch(text):
             raise ValueError(

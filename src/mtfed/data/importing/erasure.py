@@ -1,0 +1,139 @@
+"""Erasing subjects from a MEDS directory: from its MEDS files, its batches and every other table in it."""
+
+import os
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+from pyarrow import compute, parquet
+
+from mtfed.data.legacy import migrate_directory
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.identifiers import map_identifier, read_original_identifiers
+from mtfed.data.meds.parquet import ParquetReader, insert_footer_checksum, translate_errors
+from mtfed.data.store.label_kinds import has_label_kinds
+from mtfed.data.store.shards import Shard, read_shard, write_shard
+from mtfed.data.store.updates import Update, stage_update
+from mtfed.protocol.errors import DataError
+from mtfed.storage.files import translate_write_errors
+
+
+@dataclass(frozen=True, kw_only=True)
+class ErasureSummary:
+    subject_ids: list[int]
+    event_count: int
+    label_count: int
+    changed_file_count: int
+    """It includes the batches, the metadata and the originals of a migration."""
+
+
+def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummary:
+    """`identifiers` are original identifiers or `subject_id`s. If one is unknown, nothing changes."""
+    layout.list_event_files(directory)
+    migrate_directory(directory)
+    with stage_update(directory) as update:
+        subject_ids = _resolve_identifiers(directory, identifiers)
+        found_ids, counts = set[int](), dict[str, int]()
+        for path in _iterate_tables(directory):
+            if (erased := _erase_rows(update, path, list(subject_ids.values()))).len():
+                found_ids.update(erased)
+                counts[path.relative_to(directory).as_posix()] = erased.len()
+        if unknown := [
+            identifier for identifier, subject_id in subject_ids.items() if subject_id not in found_ids
+        ]:
+            raise DataError(
+                f"{directory} has no subject {', '.join(map(repr, unknown))}; nothing was removed"
+            )
+    event_count, label_count = (
+        sum(count for name, count in counts.items() if name.startswith(f"{parent}/"))
+        for parent in (layout.EVENTS_DIRECTORY, layout.LABELS_DIRECTORY)
+    )
+    return ErasureSummary(
+        subject_ids=sorted(found_ids),
+        event_count=event_count,
+        label_count=label_count,
+        changed_file_count=len(counts),
+    )
+
+
+def _resolve_identifiers(directory: Path, identifiers: Sequence[str]) -> dict[str, int]:
+    originals = read_original_identifiers(directory)
+    subject_ids = {}
+    for identifier in map(str.strip, identifiers):
+        matches = (
+            []
+            if originals is None
+            else originals.filter(original_subject_id=identifier)["subject_id"].to_list()
+        )
+        try:
+            subject_ids[identifier] = matches[0] if matches else map_identifier(identifier)
+        except ValueError as error:
+            raise DataError(f"subject {identifier!r} {error}") from error
+    return subject_ids
+
+
+def _iterate_tables(directory: Path) -> Iterator[Path]:
+    """Yield every Parquet file, also those that a reader skips, such as an abandoned write."""
+    visited: set[Path] = set()
+    for parent, directory_names, file_names in os.walk(directory, followlinks=True):
+        if "_delta_log" in directory_names:
+            raise DataError(
+                f"{parent} is a Delta Lake table; delete and vacuum the rows with a Delta Lake tool"
+            )
+        if (resolved := Path(parent).resolve()) in visited or Path(parent).name.startswith(".incomplete-"):
+            directory_names.clear()
+            continue
+        visited.add(resolved)
+        names = (
+            name
+            for name in sorted(file_names)
+            if name.lower().endswith(".parquet") and not name.startswith("._")
+        )
+        yield from (Path(parent, name) for name in names)
+
+
+def _erase_rows(update: Update, path: Path, subject_ids: list[int]) -> pl.Series:
+    """Stage the file without the rows of `subject_ids`, and return the `subject_id` of each erased row."""
+    file, name = ParquetReader(path), path.relative_to(update.directory).as_posix()
+    is_erased = pl.col("subject_id").is_in(subject_ids).fill_null(False)
+    frames = file.iterate_batches(["subject_id"]) if "subject_id" in file.column_types else ()
+    erased = pl.concat(
+        [pl.Series("subject_id", dtype=pl.Int64), *(frame.filter(is_erased).to_series() for frame in frames)]
+    )
+    if not erased.len():
+        return erased
+    if path.is_symlink():
+        raise DataError(f"{path} is a link to a file that has the subject; replace it with a copy first")
+    if erased.len() == file.row_count and file.column_types.keys() & {"time", "prediction_time"}:
+        update.remove_file(name)
+    elif has_label_kinds(file):
+        shard = read_shard(path)
+        write_shard(update.stage_file(name), Shard(shard.rows.remove(is_erased), shard.column_types))
+    else:
+        _copy_other_rows(path, update.stage_file(name), subject_ids)
+    return erased
+
+
+def _copy_other_rows(source_path: Path, path: Path, subject_ids: list[int]) -> None:
+    """Keep the types and the footer's entries, which may be another tool's."""
+    with translate_errors(source_path), source_path.open("rb") as stream:
+        source = parquet.ParquetFile(
+            stream, coerce_int96_timestamp_unit="us", page_checksum_verification=True
+        )
+        has_int96 = any(column.physical_type == "INT96" for column in source.schema)
+        options = {
+            "compression": "zstd",
+            "write_page_checksum": True,
+            "use_deprecated_int96_timestamps": has_int96,
+        }
+        with translate_write_errors(path):
+            with parquet.ParquetWriter(path, source.schema_arrow, **options) as writer:
+                for batch in source.iter_batches(1 << 19):
+                    is_erased = compute.is_in(
+                        batch["subject_id"].cast(pa.int64()), pa.array(subject_ids, pa.int64())
+                    )
+                    writer.write_batch(batch.filter(compute.invert(is_erased)))
+            with path.open("r+b") as file:
+                insert_footer_checksum(file)

@@ -1,0 +1,244 @@
+"""Deciding which stored events an imported one repeats or replaces. Only its subject's rows matter.
+
+Rows with one `_GROUP_KEY` form a group. A stored group and a new one are linked if they have one key: their
+`result_id`, or else their time. Joining groups keeps the work linear where many rows have one time.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import polars as pl
+
+from mtfed.data.importing.births import correct_births
+from mtfed.data.importing.event_keys import EventDescriber
+from mtfed.data.importing.history import ImportHistory
+from mtfed.data.rules.calendar import is_epoch
+from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
+from mtfed.data.store.shards import Shard
+from mtfed.data.store.statuses import list_excluded_statuses
+from mtfed.data.vocabulary import normalize_spelling
+from mtfed.protocol.errors import DataError
+
+_SERIES_KEY = ["subject_id", "code"]
+_TIME_COLUMNS = ["instant", "day", "period", "is_period", "is_dated"]
+_GROUP_KEY = [*_SERIES_KEY, *_TIME_COLUMNS, "modifier", "quantity", "result_id", "has_known_kind"]
+_DETAILS = ("value", "text_value", "unit_key", "status", "known_time", "modifier", "result_id")
+"""A new row repeats an equal stored result if it states none of these differently."""
+_REPEAT, _SAME_DATE, _SAME_KEY = range(3)
+"""The `level` of a link. With `_REPEAT`, a stored 00:00 and a new date match only if their results do."""
+
+
+class EventMerger:
+    def __init__(self, describer: EventDescriber, history: ImportHistory, dated_results: str | None) -> None:
+        self._describer, self._history, self._dated_results = describer, history, dated_results
+
+    def merge_rows(self, stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
+        rows = correct_births(stored, rows, self._describer.mapping, self._history).drop("has_century")
+        rows = self._remove_superseded_rows(rows)
+        if not any(shard.rows.height for shard in stored):
+            return pl.Series(dtype=pl.get_index_type()), rows
+        events = self._adopt_spellings(self._describer.describe_events(stored, rows))
+        events = events.join(events.filter("is_new").select(_SERIES_KEY), _SERIES_KEY, "semi")
+        events = events.with_columns(has_known_kind=pl.col("batch").fill_null(0) > MIGRATED_BATCH_NUMBER)
+        events = events.with_columns(group=pl.col("index").min().over("is_new", *_GROUP_KEY))
+        old, new = events.filter(is_new=False), events.filter("is_new")
+        links = self._link_groups(old, new)
+        pairs = _pair_equal_results(old, new, links)
+        old = old.with_columns(
+            is_repeated=_is_paired(pairs.filter("is_repeat"), "index"), is_equal=_is_paired(pairs, "index")
+        )
+        new = new.with_columns(
+            is_repeated=_is_paired(pairs.filter("is_repeat"), "index_new"),
+            is_equal=_is_paired(pairs, "index_new"),
+        )
+        links = links.filter(pl.col("level") > _REPEAT)
+        skipped = self._select_skipped_rows(old, new, links)
+        new = new.join(skipped, "index", "anti")
+        # A known file's repeats do not state that the other stored results of their time are obsolete.
+        active = new.remove(self._history.is_known())
+        active = active.vstack(new.filter(self._history.is_known(), ~pl.col("is_repeated")))
+        pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
+        self._check_dated_results(old, active, links)
+        replaced = _select_replaced_rows(old, active, links, pairs)
+        self._history.check_corrections(_list_corrections(replaced, active, links))
+        added_indexes = new.filter(is_repeated=False)["index"].sort()
+        return replaced["index"], rows[added_indexes]
+
+    def _remove_superseded_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Within a batch, a later file corrects a `result_id`, and a retraction removes its result."""
+        result_id = pl.col("result_id")
+        if rows["result_id"].count() and rows["source_index"].n_unique() > 1:
+            has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
+            last_index = pl.col("source_index").filter(has_content).max().over(*_SERIES_KEY, result_id)
+            rows = rows.remove(result_id.is_not_null() & (pl.col("source_index") < last_index))
+        excluded = list_excluded_statuses(rows["status"], self._describer.rules.stated)
+        if not excluded.len():
+            return rows
+        is_excluded = pl.col("status").is_in(excluded.implode()).fill_null(False)
+        has_value = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
+        facts = ("time", "numeric_value", "text_value", "modifier")
+        key = [
+            *map(pl.col, _SERIES_KEY),
+            result_id,
+            *(pl.when(result_id.is_null()).then(name) for name in facts),
+        ]
+        retractions = rows.filter(is_excluded, result_id.is_not_null() | has_value)
+        retractions = retractions.group_by(key).agg(retraction_time=pl.max("known_time"), is_retracted=True)
+        marks = rows.select(*key, "known_time", is_excluded=is_excluded).join(
+            retractions, retractions.columns[: len(key)], "left", nulls_equal=True, maintain_order="left"
+        )
+        is_later = (pl.col("known_time") > pl.col("retraction_time")).fill_null(False)
+        return rows.remove(
+            marks.select(pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later).to_series()
+        )
+
+    def _adopt_spellings(self, events: pl.DataFrame) -> pl.DataFrame:
+        """Compare a new row under the stored spelling of its code, unless both are in use at its time.
+
+        `Co` and `CO` are two measurements then, and also if the mapping has two lines for them.
+        """
+        mapping, groups = self._describer.mapping, defaultdict(list)
+        for code in events["code"].drop_nulls().unique():
+            groups[normalize_spelling(code), mapping.find_rule(code) if mapping.rules else None].append(code)
+        if not (
+            common := {code: min(codes) for codes in groups.values() if len(codes) > 1 for code in codes}
+        ):
+            return events
+        code, is_new = pl.col("code"), pl.col("is_new")
+        common_code = code.replace(common)
+        slot = ["subject_id", common_code, pl.coalesce("instant", "day")]
+        spelling_counts = (code.filter(condition).n_unique().over(slot) for condition in (is_new, ~is_new))
+        return events.with_columns(
+            pl.when(pl.max_horizontal(spelling_counts) > 1).then(code).otherwise(common_code)
+        )
+
+    def _link_groups(self, old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
+        """Return `group`, `group_new` and `level`, and whether both groups `have_one_time`."""
+        old, new = (table.unique("group").select("group", *_GROUP_KEY) for table in (old, new))
+        has_id = pl.col("result_id").is_not_null()
+        are_dated = pl.col("is_dated") & pl.col("is_dated_new")
+        date_level = _SAME_KEY if self._dated_results == "replace" else _SAME_DATE
+        # An imported 00:00 and a date have two time kinds. Another tool may have written a date as 00:00.
+        is_comparable = (pl.col("is_period") == pl.col("is_period_new")) | ~pl.col("has_known_kind")
+        channels = (
+            (["instant"], ~pl.col("is_period"), pl.when(are_dated).then(date_level).otherwise(_SAME_KEY)),
+            (
+                ["day", "period"],
+                pl.col("day").is_not_null(),
+                pl.when(is_comparable).then(pl.when(are_dated).then(date_level).otherwise(_REPEAT)),
+            ),
+        )
+        is_compatible = [
+            (pl.col(name) == pl.col(f"{name}_new")).fill_null(True) for name in ("modifier", "quantity")
+        ]
+        tables = [
+            left.filter(is_selected)
+            .join(right.filter(is_selected), [*_SERIES_KEY, *key], suffix="_new", nulls_equal=True)
+            .filter(is_compatible)
+            .select(
+                "group",
+                "group_new",
+                level=level,
+                have_one_time=pl.col("is_period") | ~pl.col("is_period_new"),
+            )
+            for key, is_selected, level in channels
+            for left, right in ((old, new.remove(has_id)), (old.remove(has_id), new.filter(has_id)))
+        ]
+        have_one_time = pl.col("instant").eq_missing(pl.col("instant_new")) & pl.col("day").eq_missing(
+            pl.col("day_new")
+        )
+        by_id = old.join(new, [*_SERIES_KEY, "result_id"], suffix="_new")
+        tables.append(
+            by_id.select("group", "group_new", level=pl.lit(_SAME_KEY), have_one_time=have_one_time)
+        )
+        return pl.concat(tables).drop_nulls("level").group_by("group", "group_new").max()
+
+    def _select_skipped_rows(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+        """Select the rows of a known file that would undo a correction, and placeholders beside a birth."""
+        has_content = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()
+        groups = links.join(old.filter(has_content), "group", "semi").select(group="group_new")
+        candidates = new.filter(is_repeated=False).join(groups, "group", "semi")
+        outdated = candidates.filter(self._history.is_known())
+        self._history.record_remark(
+            "skipped: a later import has corrected this row of a known file", outdated
+        )
+        births = candidates.filter("is_birth", ~pl.col("has_value") | is_epoch(pl.col("time")))
+        self._history.record_remark("skipped: placeholder date beside a stored birth", births)
+        return pl.concat([outdated, births])
+
+    def _check_dated_results(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> None:
+        """Refuse a result that may correct a stored one of its date, or add to it."""
+        if self._dated_results is None:
+            is_other = (pl.col("has_value") | pl.col("status").is_not_null()) & ~pl.col("is_equal")
+            groups = links.filter(level=_SAME_DATE).join(old.filter(is_other), "group", "semi")
+            conflicts = new.filter(is_other).join(groups.select(group="group_new"), "group", "semi")
+            if conflicts.height:
+                row = conflicts.sort("source_index", "source_line").head(1)
+                raise DataError(
+                    f"{self._history.locate_row(row)} has a result of {row['code'][0]!r} with only a date, "
+                    "and another one is stored for that subject and date. Pass --dated-results replace if an "
+                    "export has all of a date's results of a code, or --dated-results add if it has only new "
+                    "ones"
+                )
+
+
+def _is_paired(pairs: pl.DataFrame, column: str) -> pl.Expr:
+    return pl.col("index").is_in(pairs[column].explode().implode())
+
+
+def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+    """Return lists of `index` and `index_new` that have one result, and whether the new one `is_repeat`."""
+    # On one date, a dose that was given and one that was not are two events.
+    outcome = pl.when("is_dated", ~pl.col("has_value"), "is_excluded").then(pl.lit("\0excluded"))
+    columns = [
+        pl.coalesce(outcome, "result").alias("result"),
+        pl.col("group", *_DETAILS, "number_text", "is_dated"),
+    ]
+    old, new = (table.group_by(*columns, "source_index").agg("index") for table in (old, new))
+    new = new.rename(lambda name: f"{name}_new").join(links, "group_new")
+    pairs = old.join(new, left_on=["group", "result"], right_on=["group", "result_new"], nulls_equal=True)
+    is_implied = [
+        pl.col(f"{name}_new").is_null() | pl.col(f"{name}_new").eq_missing(pl.col(name)) for name in _DETAILS
+    ]
+    # A unit or a number that only the new row has parsed from the same text is no new fact.
+    has_same_text = (pl.col("text_value") == pl.col("text_value_new")).fill_null(False)
+    is_implied[_DETAILS.index("unit_key")] |= has_same_text & pl.col("unit_key").is_null()
+    has_same_spelling = (pl.col("number_text") == pl.col("number_text_new")).fill_null(True) | pl.col(
+        "is_dated"
+    )
+    return pairs.select(
+        "index",
+        "index_new",
+        "level",
+        is_repeat=pl.all_horizontal("have_one_time", has_same_spelling, *is_implied),
+    )
+
+
+def _select_replaced_rows(
+    old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame, pairs: pl.DataFrame
+) -> pl.DataFrame:
+    """A row without a value, such as an order, replaces no value, unless its status retracts it."""
+
+    def is_linked(level: int, condition: pl.Expr) -> pl.Expr:
+        groups = new.filter(condition).select(group_new="group")
+        return pl.col("group").is_in(
+            links.filter(level=level).join(groups, "group_new", "semi")["group"].implode()
+        )
+
+    has_value, is_excluded = pl.col("has_value"), pl.col("is_excluded")
+    return old.filter(
+        ~pl.col("is_repeated"),
+        is_linked(_SAME_KEY, has_value | is_excluded)
+        | (~has_value & is_linked(_SAME_KEY, pl.lit(True)))
+        | (~has_value & ~is_excluded & is_linked(_SAME_DATE, has_value))
+        | _is_paired(pairs, "index"),
+    )
+
+
+def _list_corrections(replaced: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+    """Pair the new results with the stored numbers that they change."""
+    numbers = replaced.filter("has_value", is_equal=False).select(
+        "group", "batch", stored_number="numeric_value"
+    )
+    rows = new.filter(is_equal=False).group_by(group_new="group").agg(pl.max("source_index", "source_line"))
+    return links.join(numbers, "group").join(rows, "group_new")

@@ -1,0 +1,106 @@
+"""What event files and label files share: their parsers, their record in a batch, and their staged rows."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import polars as pl
+from blake3 import blake3
+
+from mtfed.data.importing.records import FileSummary, ImportOptions
+from mtfed.data.rules.records import DataRules
+from mtfed.data.sources.cells import ValueParser
+from mtfed.data.sources.tables import SourceTable
+from mtfed.data.sources.time_columns import OffsetCheck, TimeParser
+from mtfed.data.sources.truncation import TruncationCheck
+from mtfed.data.store.batch_writer import write_scratch_file
+from mtfed.data.store.batches import SourceRecord
+from mtfed.protocol.base import encode, hash_bytes
+from mtfed.runtime.progress import ProgressCallback
+
+_IDENTIFIER_SCHEMA = pl.Schema({"identifier": pl.String, "subject_id": pl.Int64})
+
+
+@dataclass
+class SourceContext:
+    """The state that the files of one import share."""
+
+    options: ImportOptions
+    rules: DataRules
+    scratch_directory: Path
+    report_progress: ProgressCallback
+    offsets: OffsetCheck = field(default_factory=OffsetCheck)
+    files: list["SourceFile"] = field(default_factory=list)
+    """In the order of their `source_index`."""
+    subject_ids: pl.DataFrame = field(default_factory=_IDENTIFIER_SCHEMA.to_frame)
+    """The `subject_id` of each `identifier`. It is set after the last file has been read."""
+
+
+class SourceFile:
+    def __init__(
+        self, context: SourceContext, table: SourceTable, value_indexes: list[int], *, task: str = ""
+    ) -> None:
+        self._context, self._table, self._task = context, table, task
+        self.index, self.path, self.header_rules = len(context.files), table.path, table.rules
+        context.files.append(self)
+        self.times = TimeParser(table.path, context.options, context.offsets)
+        self.values = ValueParser(table, value_indexes, context.options.number_format)
+        self.truncation = TruncationCheck(table)
+        roles = table.rules.proposed | table.rules.stated
+        self.summary = FileSummary(
+            table.path, column_roles={name: role for name, role in roles.items() if role}
+        )
+        self.identifiers = _IDENTIFIER_SCHEMA.to_frame()
+        self._paths: list[Path] = []
+
+    def stage_frame(self, frame: pl.DataFrame) -> None:
+        self.summary.imported_row_count += frame.height
+        added = frame.select(_IDENTIFIER_SCHEMA.names()).unique()
+        self.identifiers = self.identifiers.vstack(added)
+        if self.identifiers.n_chunks() > 64:  # Deduplicating after each frame would take quadratic time.
+            self.identifiers = self.identifiers.unique().rechunk()
+        self._paths.append(
+            self._context.scratch_directory / f"source_{self.index}_{len(self._paths)}.parquet"
+        )
+        write_scratch_file(self._paths[-1], frame.drop("subject_id"))
+        if progress := self._table.measure_progress():
+            self._context.report_progress(f"Reading {self.path.name}", *progress)
+
+    def finish_reading(self) -> None:
+        self.summary.empty_row_count = self._table.empty_row_count
+        self.truncation.check_last_row()
+
+    def iterate_frames(self) -> Iterator[pl.DataFrame]:
+        """Yield the staged frames with their final `subject_id`."""
+        subject_ids = self._context.subject_ids
+        for path in self._paths:
+            frame = pl.read_parquet(path.read_bytes())
+            used = subject_ids.join(frame.select(pl.col("identifier").unique()), "identifier", "semi")
+            yield frame.join(used, "identifier", "left", maintain_order="left")
+
+    def create_record(self) -> SourceRecord:
+        if not self.path.is_file():  # A pipe can be read only once.
+            return SourceRecord(path=format_path(self.path))
+        options = self._context.options
+        choices = [options.date_order, options.number_format, options.time_unit, options.has_literal_quotes]
+        task = [self._task, options.prediction_date] if self._task else []
+        return SourceRecord(
+            path=format_path(self.path),
+            digest=_hash_file(self.path),
+            options_digest=hash_bytes(encode([self._table.column_names, choices, task])),
+            modification_time_ns=self.path.stat().st_mtime_ns,
+        )
+
+
+def format_path(path: Path) -> str:
+    """Escape the bytes of a name that is not UTF-8, which neither JSON nor Polars can hold."""
+    return str(path).encode(errors="backslashreplace").decode()
+
+
+def _hash_file(path: Path) -> str:
+    """A memory map would count the whole file as resident memory."""
+    hasher = blake3()
+    with path.open("rb") as file:
+        while block := file.read(1 << 20):
+            hasher.update(block)
+    return hasher.hexdigest()
