@@ -12,9 +12,9 @@ from typing import TYPE_CHECKING
 
 from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.features.arrays import Dataset, Features, SiteDataset
-from mtfed.data.features.cache import read_cache, write_cache
+from mtfed.data.features.cache import has_earlier_cache, read_cache, write_cache
 from mtfed.data.labels.scale import find_misscaled_tasks
-from mtfed.data.legacy import resolve_directory
+from mtfed.data.legacy import carry_site_rules, resolve_directory
 from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules.records import RULES_FILE, DataRules
@@ -87,6 +87,8 @@ def _load_through_cache(
     def compute_key(rules: DataRules) -> str:
         return hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, features, task_types, policy, rules]))
 
+    if cache_directory and rules_path and has_earlier_cache(cache_directory):
+        carry_site_rules(directory, rules_path, policy)
     rules = read_directory_rules(directory, rules_path)
     if cache_directory and (cached := read_cache(cache_directory, compute_key(rules))):
         return cached

@@ -33,7 +33,7 @@ _ALIGNMENT = 64
 
 
 class _Header(Struct, frozen=True, kw_only=True):
-    format_version: Literal[4] = 4
+    format_version: Literal[5] = 5
     key: Digest
     tasks: tuple[str, ...]
     training_row_count: Count
@@ -108,6 +108,16 @@ def _lock_cache(cache_directory: Path) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
+
+
+def has_earlier_cache(cache_directory: Path) -> bool:
+    """Decide whether a release up to 0.4.3 wrote the cache, and so was the last to read the site's data."""
+    try:
+        with (cache_directory / _FILE_NAME).open("rb") as file:
+            size = min(int.from_bytes(file.read(_LENGTH_SIZE), "little"), os.fstat(file.fileno()).st_size)
+            return decode(file.read(size), dict[str, Any]).get("format_version") in (1, 2, 3, 4)
+    except (FileNotFoundError, FormatError):
+        return False
 
 
 def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:

@@ -83,6 +83,14 @@ def resolve_directory(
     return copy
 
 
+def carry_site_rules(directory: Path, rules_path: Path, policy: ReadPolicy) -> None:
+    """Keep an upgraded site's reading of `directory`, unless that has been migrated or imported."""
+    if not list_batch_numbers(directory):
+        from mtfed.data.legacy.site_rules import state_site_rules
+
+        state_site_rules(directory, rules_path, policy)
+
+
 @functools.cache
 def _create_temporary_directory() -> tempfile.TemporaryDirectory[str]:
     """It lasts as long as the process, so that several loads share one copy."""

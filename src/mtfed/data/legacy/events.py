@@ -24,6 +24,7 @@ _WRITTEN_COLUMNS = ("written_time", "utc_time")
 _TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
 _MICROSECOND, _HOUR = timedelta(microseconds=1), timedelta(hours=1)
 _TIME, _CODE = pl.col("time"), pl.col("code")
+_IS_ANY_MIDNIGHT = pl.any_horizontal(is_midnight(pl.col("time", *_CLOCK_COLUMNS)))
 
 
 def localize_times(times: pl.Series, zone: str | None, offset: timedelta) -> pl.Series:
@@ -82,7 +83,7 @@ class EventConverter:
         # The rules list these codes, so that the user can still state that their 00:00 is a time.
         has_rule = is_midnight(_TIME) & ~is_origin(_TIME) & _CODE.is_in(self.list_rule_codes())
         is_date = pl.col("day").is_not_null() & ~has_rule
-        is_near_midnight = pl.any_horizontal(is_midnight(pl.col("time", *_CLOCK_COLUMNS)))
+        is_near_midnight = _IS_ANY_MIDNIGHT
         for hours in (-1, 1) if self.is_utc else ():
             is_near_midnight |= is_midnight(pl.col("site_time") + hours * _HOUR)
         kind = (
@@ -111,6 +112,18 @@ class EventConverter:
     def list_rule_codes(self) -> list[str]:
         """List the codes whose dates need only a rule. In UTC, a date also needs its offset."""
         return [] if self.is_utc else self.date_codes.get("written_time", [])
+
+    def classify_codes(self) -> tuple[list[str], list[str]]:
+        """List the codes whose every 00:00 was a date, and those whose every 00:00 was a time of day."""
+        is_date = pl.col("is_date")
+        tables = (
+            events.filter(_IS_ANY_MIDNIGHT, ~facts.is_birth(_CODE))
+            .select("code", is_date=self._select_known_time() != _TIME)
+            .unique()
+            for events in self._iterate_clock_times()
+        )
+        codes = pl.concat(tables).unique().filter(_CODE.is_unique()).sort("code")
+        return codes.filter(is_date)["code"].to_list(), codes.remove(is_date)["code"].to_list()
 
     def _select_known_time(self) -> pl.Expr:
         time = _TIME

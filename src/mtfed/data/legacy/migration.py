@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from mtfed.data.legacy import records
 from mtfed.data.legacy.events import EventConverter, convert_words
 from mtfed.data.legacy.labels import convert_labels
+from mtfed.data.legacy.site_rules import list_lossy_codes, survey_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import propose_label_codes
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.mapping import read_directory_mapping
-from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, read_rules, write_rules
 from mtfed.data.rules.selection import merge_stated_rules
 from mtfed.data.rules.zones import list_standard_zones
@@ -146,14 +146,11 @@ def _create_rules(directory: Path, migrated_directory: Path, converter: EventCon
         times_in_utc=converter.is_utc,
     )
     rules = replace(rules, stated=merge_stated_rules(rules.stated, zone), proposed=())
-    reader, survey = MedsReader(migrated_directory, rules=rules), Survey(rules)
-    for events in reader.iterate_stored_events():
-        survey.observe_events(events)
+    survey = survey_directory(reader := MedsReader(migrated_directory, rules=rules))
     proposal = survey.create_proposal(rules, MIGRATED_BATCH_NUMBER, reader.mapping)
     # These two decisions also held under a privacy budget, which ignores proposals.
-    lossy_codes = set(survey.count_missing_times(reader.mapping).filter("has_lost_times")["code"])
     decisions = StatedRules(
-        date_codes=tuple(sorted(converter.list_rule_codes())), timed_codes=tuple(sorted(lossy_codes))
+        date_codes=tuple(sorted(converter.list_rule_codes())), timed_codes=list_lossy_codes(survey, reader)
     )
     zones = proposal.time_zones
     if record.utc_offset_seconds and not (zones or record.is_stated):  # The offset may be that of a summer.

@@ -31,7 +31,7 @@ _DAYLIGHT_ZONES = {
 }
 
 
-class ZoneRecord(msgspec.Struct, forbid_unknown_fields=True):
+class ZoneRecord(msgspec.Struct):
     format_version: int | None = None
     """Only a file that a user wrote lacks it."""
     utc_offset_seconds: int | None = None
@@ -88,10 +88,10 @@ class _DatasetRecord(msgspec.Struct):
 
 def _read_record(path: Path, record_type: type[T]) -> T:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=record_type)
+        return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=record_type)
     except (FileNotFoundError, NotADirectoryError):
         return record_type()
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
 
 
