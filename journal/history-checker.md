@@ -86,6 +86,6 @@ rule covers request bodies only: the `Mtfed-Caller` header and an assembled `Upd
 | P1 | Every version that any site was told of is in the final chain, unchanged. All replicas list the same rounds. Every version is signed, names its parent, and is rebuilt by its step to its model hash |
 | P2 | Every receipt that a site received is in exactly one manifest or refusal record, that of its round. Every listed update was sent by its site, and is not one that was refused as late, conflicting or invalid. Each head lists exactly the updates for its task. The last two versions are recomputed from their listed updates |
 | P3 | Every completed download has the bytes of the version that it names. No answer to "latest" is older than one that any site had received before the request. No site installs an older version than it had. Each request names an installed version, and none older than a request that was [signed earlier](checker-missed-a-brief-rollback.md) |
-| P4 | A head is stale exactly if the key holders withheld it or it has fewer updates than its quorum, which is also derived independently from the sites' assignments. A stale head has its parent's bytes. Each version has its encoder quorum |
+| P4 | A head is stale exactly if the key holders withheld it or it has fewer updates than its quorum, which is also derived independently from the sites' assignments. An outdated head is stale too, but only in a version that changes nothing, and if it has missed one that did. A stale head has its parent's bytes, in the challenger too. The served model does not change beside a challenger. Each version has its encoder quorum |
 | P5 | No outbound byte string contains a marker: the identifier and text of a patient planted in each site's data, and bytes of three of its feature rows. Every request has only known headers and decodes as a closed message, every update as an `Update`, and no connection goes elsewhere than to a replica |
 | P6 | In a round with 5 sites, the bytes of every segment are uniform, and no bound is in plaintext. Every answer that left a key holder is for exactly the updates that its round lists, and has no segment below its quorum |

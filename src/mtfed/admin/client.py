@@ -59,8 +59,8 @@ _REQUEST_TIMEOUT_SECONDS = 10.0
 _MINIMUM_BYTES_PER_SECOND = 100_000
 _TRANSFER_TIMEOUT_SECONDS = 60.0
 """A replica may have to fetch a blob from a peer before its response begins."""
-_CONCURRENT_INVITATION_COUNT = 64
-"""Each of these requests has a connection."""
+_CONCURRENT_INVITATION_COUNT = 96
+"""Each of these requests has one of the session's 100 connections."""
 _MAXIMUM_CONFLICT_BACKOFF_SECONDS = 2.0
 
 _RequestSender = Callable[[str, dict[str, str]], Awaitable[T]]

@@ -1,23 +1,20 @@
 """Judging the promises P1 to P6 from what clients sent and received.
 
 The inputs are the recorded events and the observer's final reads. No replica's log, metric or file is
-consulted, and the quorum rule is restated here instead of being imported.
+consulted.
 """
 
 import itertools
-import math
-from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ErrorCode, VerificationError
-from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import REGISTER_TASKS
 from mtfed.simulation.history.events import Event, Leak, Request, Response, VersionInstalled
 from mtfed.simulation.history.masks import check_masks
 from mtfed.simulation.history.observer import Observation
+from mtfed.simulation.history.quorums import check_quorums, list_head_sites
 from mtfed.simulation.history.version_order import check_version_order
 
 MAXIMUM_VIOLATION_COUNT = 50
@@ -36,7 +33,7 @@ def check_history(events: Sequence[Event], observation: Observation) -> list[Vio
         "P1": itertools.chain(_check_chain(observation), _check_seen_versions(events, observation)),
         "P2": itertools.chain(_check_updates(events, observation), _check_manifests(responses, observation)),
         "P3": itertools.chain(_check_fetches(responses, observation), check_version_order(events)),
-        "P4": _check_quorums(events, observation),
+        "P4": check_quorums(events, observation),
         "P5": (f"{event.client}: {event.description}" for event in events if isinstance(event, Leak)),
         "P6": check_masks(events, observation),
     }
@@ -131,7 +128,7 @@ def _check_manifests(responses: Sequence[Response], observation: Observation) ->
     manifests = {version.manifest.round_number: version.manifest for version in observation.versions}
     for manifest in manifests.values():
         for task, head in manifest.heads.items():
-            if sorted([*head.site_weights, *head.withheld_sites]) != sorted(_list_head_sites(manifest, task)):
+            if sorted([*head.site_weights, *head.withheld_sites]) != sorted(list_head_sites(manifest, task)):
                 yield f"version {manifest.version} does not list exactly the updates that trained {task}"
     for response in responses:
         assignment, outcome = response.assignment, response.outcome
@@ -145,10 +142,6 @@ def _check_manifests(responses: Sequence[Response], observation: Observation) ->
                 yield f"{response.client} was told that round {round_number} was {outcome.state}"
 
 
-def _list_head_sites(manifest: Manifest, task: str) -> list[str]:
-    return [update.receipt.site_id for update in manifest.updates if task in update.receipt.summary.tasks]
-
-
 def _check_fetches(responses: Sequence[Response], observation: Observation) -> Iterator[str]:
     """Every download consists of the bytes of the one commit that it names."""
     model_hashes = {version.record.version: version.record.model_hash for version in observation.versions}
@@ -158,60 +151,3 @@ def _check_fetches(responses: Sequence[Response], observation: Observation) -> I
         assignment = response.assignment
         if assignment and model_hashes.get(assignment.base_version) != assignment.base_model_hash:
             yield f"round {assignment.round_number} was assigned on a model that is no committed version"
-
-
-def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:
-    """Return the assigned tasks by round and site. An exclusion counts from the site's next round."""
-    assigned: dict[int, dict[str, set[str]]] = defaultdict(dict)
-    last_rounds: dict[str, int] = {}
-    excluded_tasks: dict[str, set[str]] = defaultdict(set)
-    for event in events:
-        site_id = event.client
-        if isinstance(event, Response) and event.assignment:
-            last_rounds[site_id] = event.assignment.round_number
-            assigned[last_rounds[site_id]][site_id] = set(event.assignment.tasks)
-        elif isinstance(event, Request) and event.path == REGISTER_TASKS.path:
-            excluded_tasks[site_id] = set(event.excluded_tasks)
-        else:
-            continue
-        if last_round := last_rounds.get(site_id):
-            assigned[last_round + 1][site_id] = assigned[last_round][site_id] - excluded_tasks[site_id]
-    return assigned
-
-
-def _check_quorums(events: Sequence[Event], observation: Observation) -> Iterator[str]:
-    """A head changes only at its quorum, and a round is either committed or refused."""
-    assigned = _list_member_tasks(events)
-    # The sites that were assigned a task so far are a lower bound of those that registered it.
-    members: dict[str, set[str]] = {}
-    previous_round = 0
-    for parent, version in itertools.pairwise(observation.versions):
-        manifest = version.manifest
-        for round_number in range(previous_round + 1, manifest.round_number + 1):
-            members |= assigned[round_number]
-        members = {site_id: tasks for site_id, tasks in members.items() if tasks}
-        previous_round = manifest.round_number
-        site_counts = Counter(task for tasks in members.values() for task in tasks)
-        encoder_quorum = manifest.settings.encoder_quorum or math.ceil(len(members) / 2)
-        if manifest.updates if manifest.is_migration else len(manifest.updates) < encoder_quorum:
-            yield f"version {manifest.version} has {len(manifest.updates)} updates of {len(members)} sites"
-        for task, head in manifest.heads.items():
-            if manifest.is_migration and not head.changed_version and not head.is_stale:
-                continue  # A new encoder starts with untrained heads, as version 0 does.
-            subject = f"the {task} head of version {manifest.version}"
-            default_quorum = max(2, min(math.ceil(2 * site_counts[task] / 3), 30))
-            quorum = max(head.quorum, manifest.settings.tasks[task].quorum or default_quorum)
-            update_count = len(_list_head_sites(manifest, task))
-            is_changed = version.head_hashes[task] != parent.head_hashes.get(task, version.head_hashes[task])
-            is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
-            is_outdated = bool(head.is_outdated) and manifest.model_hash == parent.manifest.model_hash
-            is_below_minimum = is_withheld and bool(head.is_below_minimum)
-            if head.is_stale != (update_count < quorum or is_below_minimum or is_outdated):
-                yield f"{subject} has {update_count} updates, quorum {quorum} and is_stale={head.is_stale}"
-            if (head.is_stale or update_count < quorum) and (is_changed or head.site_weights):
-                yield f"{subject} changed with {update_count} updates, below its quorum of {quorum}"
-            if head.is_stale != (task in version.record.stale_tasks):
-                yield f"{subject} has different stale marks in its manifest and its record"
-    for result in observation.rounds:
-        if (result.version is None) == (result.refusal_hash is None):
-            yield f"round {result.round_number} is not exactly one of committed and refused"

@@ -27,7 +27,11 @@ class RebuiltVersion:
     record: VersionRecord
     manifest: Manifest
     model_hash: Digest
+    encoder_hash: Digest
     head_hashes: dict[str, Digest]
+    has_challenger: bool
+    challenger_head_hashes: dict[str, Digest]
+    """Those of the heads that the challenger has."""
 
 
 @dataclass(kw_only=True)
@@ -116,6 +120,12 @@ def _rebuild_version(
             manifest=manifest,
             model_hash=codec.hash_model(model),
             head_hashes={task: codec.hash_head(layout, model, task) for task in manifest.heads},
+            encoder_hash=hash_bytes(model.encoder.tobytes()),
+            has_challenger=model.challenger is not None,
+            challenger_head_hashes={
+                task: codec.hash_head(layout, model.trained, task)
+                for task in (model.challenger.heads if model.challenger else ())
+            },
         )
     )
     for download in downloads:

@@ -1,0 +1,68 @@
+"""The checker's verdict on outdated heads and on challengers."""
+
+import dataclasses
+from types import SimpleNamespace
+
+import pytest
+
+from mtfed.protocol.manifest import HeadRecord
+from mtfed.simulation.history.observer import RebuiltVersion
+from mtfed.simulation.history.quorums import check_quorums
+
+
+def create_version(number, model_hash, *, site_count=2, is_outdated=False, **hashes):
+    """Return a version of two sites, of which `site_count` have trained the only task."""
+    is_stale = site_count < 2 or is_outdated
+    summaries = [SimpleNamespace(tasks=["rare"] * (index < site_count)) for index in range(2)]
+    manifest = SimpleNamespace(
+        version=number,
+        round_number=number,
+        is_migration=False,
+        answers=(),
+        settings=SimpleNamespace(encoder_quorum=1, tasks={"rare": SimpleNamespace(quorum=None)}),
+        updates=[SimpleNamespace(receipt=SimpleNamespace(site_id="", summary=item)) for item in summaries],
+        heads={"rare": HeadRecord(quorum=2, is_stale=is_stale, changed_version=1, is_outdated=is_outdated)},
+    )
+    version = RebuiltVersion(
+        record=SimpleNamespace(stale_tasks=["rare"] * is_stale),
+        manifest=manifest,
+        model_hash=model_hash,
+        encoder_hash="served",
+        head_hashes={"rare": "served"},
+        has_challenger="challenger_head_hashes" in hashes,
+        challenger_head_hashes={},
+    )
+    return dataclasses.replace(version, **hashes)
+
+
+def list_violations(*versions):
+    return list(check_quorums([], SimpleNamespace(versions=versions, rounds=[])))
+
+
+@pytest.mark.parametrize(("trained_site_count", "violation_count"), [(1, 0), (2, 1)])
+def test_a_head_is_outdated_only_if_it_has_missed_a_change(trained_site_count, violation_count):
+    violations = list_violations(
+        create_version(1, "a"),
+        create_version(2, "b", site_count=trained_site_count),
+        create_version(3, "b", site_count=1),
+        create_version(4, "b", is_outdated=True),
+    )
+    assert (
+        violations
+        == ["the rare head of version 4 has 2 updates, quorum 2 and is_stale=True"] * violation_count
+    )
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({}, []),
+        ({"site_count": 1}, ["the rare head of version 2 is stale, but changed in the challenger"]),
+        ({"encoder_hash": "new"}, ["version 2 changes the served model beside its challenger"]),
+        ({"head_hashes": {"rare": "new"}}, ["version 2 changes the served model beside its challenger"]),
+    ],
+)
+def test_a_round_changes_only_the_challenger_and_none_of_its_stale_heads(changes, expected):
+    parent = create_version(1, "a", challenger_head_hashes={"rare": "first"})
+    version = create_version(2, "b", challenger_head_hashes={"rare": "second"}, **changes)
+    assert list_violations(parent, version) == expected
