@@ -13,7 +13,10 @@ from mtfed.data import preparation
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.rules.records import RULES_FILE, read_rules
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.proposals import propose_rules
+from mtfed.data.rules.records import RULES_FILE, DataRules, read_rules
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import (
@@ -137,10 +140,11 @@ def test_under_a_budget_a_proposal_applies_only_once_it_is_accepted(tmp_path):
         policy = ReadPolicy(isolates_subjects=True)
         return load_site_dataset(tmp_path, features=FEATURES, tasks=TASKS, policy=policy).training.features[:]
 
-    write_subjects(tmp_path, LOST_TIMES)
+    write_subjects(tmp_path, [*LOST_TIMES, (1, None, "SEX", None)])
     with pytest.raises(DataMismatchError, match="prepare --accept"):
         load_private_features()
     assert load_private_features("--accept")[:, 0].any(axis=1).tolist() == [False] * 8 + [True] * 40
+    assert not read_rules(tmp_path / RULES_FILE).stated.static_codes
 
 
 def test_a_further_code_of_the_schema_does_not_change_a_static_one(tmp_path):
@@ -196,3 +200,27 @@ def test_a_placeholder_of_a_subject_without_other_events_is_unknown_at_a_later_r
     labels = create_labels([(subject, NOW, True) for subject in SUBJECTS[1:]])
     with warnings.catch_warnings(action="ignore"):
         assert not load_features(write_meds(tmp_path, events, {"death": labels}), FEATURES)[0].any()
+
+
+@pytest.mark.parametrize(
+    ("lines", "is_static"),
+    [({"timed_codes": ("X",)}, False), ({"timed_codes": ("X",), "static_codes": ("local",)}, True)],
+)
+def test_a_stated_rule_may_name_the_schemas_code_or_the_local_one(tmp_path, lines, is_static):
+    state_rules(write_subjects(tmp_path, [(1, None, "LOCAL", None), *TIMED_EVENTS]), **lines)
+    (tmp_path / "metadata/code_mapping.csv").write_text("local_code,code\nLOCAL,X\n")
+    assert load_features(tmp_path, FEATURES)[1, 0].any() == is_static
+
+
+def test_a_later_batch_gets_a_stricter_line_that_leaves_the_earlier_rows():
+    first = create_events([(1, None, "X", None)]).with_columns(batch=1)
+    second = create_events(LOST_TIMES[2:]).with_columns(batch=2)
+    rules = DataRules()
+    for batch, events in ((1, first), (2, second), (3, second)):
+        rules = propose_rules([events].__iter__, rules, batch=batch)
+    assert [(item.static_codes, item.timed_codes) for item in rules.proposed] == [
+        (("X",), ()),
+        ((), ("X", "Y")),
+    ]
+    events = normalize_events(pl.concat([first, second]), ReadRules(rules, CodeMapping(), FEATURES))
+    assert events.filter(pl.col("time").is_null())["subject_id"].to_list() == [1]

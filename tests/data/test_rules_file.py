@@ -27,6 +27,15 @@ def test_written_rules_are_read_unchanged(tmp_path, rules):
     assert read_rules(tmp_path / "rules.toml") == rules
 
 
+def test_a_choice_may_have_capitals_and_a_placeholder_only_a_date(tmp_path):
+    (path := tmp_path / "rules.toml").write_text(
+        '[stated]\nmidnight = "Time"\nplaceholder_times.A = 2000-01-01'
+    )
+    assert read_rules(path).stated == StatedRules(
+        midnight="time", placeholder_times={"A": datetime(2000, 1, 1)}
+    )
+
+
 def test_a_new_proposal_keeps_the_users_comments(tmp_path):
     text = '[stated]\n# Confirmed by the laboratory.\ntime_codes = ["K"]  # Hourly.\n'
     (path := tmp_path / "rules.toml").write_text(text, encoding="utf-8-sig")
@@ -42,7 +51,10 @@ def test_a_new_proposal_keeps_the_users_comments(tmp_path):
     [
         ('time_zone = "Asia/Peking"', "'Asia/Peking' must be a name"),
         ('timezone = "UTC"', "unknown field `timezone`"),
-        ('midnight = "yes"', "stated.midnight"),
+        ('midnight = "yes"', "stated.midnight is 'yes'; it must be 'date' or 'time'"),
+        ('[[proposed]]\ntime_zone = "UTC"', r"directly under \[stated\]"),
+        ('static_codes = ["A"]\ntimed_codes = ["A"]', "'A' is in both static_codes and timed_codes"),
+        ("placeholder_times = {A = 2000-01-01T00:00:00Z}", "no timezone"),
         ("midnight = date", "line 2"),
     ],
 )

@@ -95,7 +95,7 @@ def test_schema_keeps_the_commonest_codes_and_ignores_held_out_subjects(tmp_path
     events += [(1, NOW, "RARE", 1)] * 9 + [(3, NOW, "HR", 500), (3, NOW, "RARE", 1), (1, NOW, "HR", np.inf)]
     directory = write_meds(tmp_path, events, splits={3: "held_out"})
     assert derive_features(directory, code_count=2) == (
-        FeatureSpec(code="HR", mean=85, std=5, kind="measurement", is_static=False, minimum=0, maximum=235),
+        FeatureSpec(code="HR", mean=85, std=5, kind="measurement", is_static=False, minimum=0, maximum=255),
         FeatureSpec(code="VENT", kind="occurrence", is_static=False),
     )
 

@@ -40,8 +40,11 @@ _MINIMUM_PREVALENCE = 0.005
 _IMPOSSIBLE_RATIO = 50
 """Means that differ by more than this contradict the unit that both sites state."""
 _RANGE_DISTANCE = 30
-"""In std. It excludes a pH of 735 and a temperature of 0, but no real extreme."""
-_RANGE_VARIATION_LIMIT = 0.35
+_RANGE_RATIO = 3
+"""A range spans that many std, and at least that factor. It excludes a pH of 735 and a temperature of 0."""
+_REGULATED_VARIATION = 0.1
+_POSITIVE_VARIATION = 0.35
+"""Of the coefficient of variation: up to which a quantity gets a range, and the minimum 0."""
 _KIND_ORDER: tuple[FeatureKind, ...] = ("score", "measurement", "flag", "category", "occurrence")
 
 _Scaling = tuple[float, float, str | None]
@@ -251,8 +254,10 @@ def _create_feature(
     spec = replace(spec, mean=mean, std=std, unit=unit or UNSET)
     if kind == "flag":
         return replace(spec, minimum=0.0, maximum=1.0) if 0 <= mean <= 1 else replace(spec, kind=UNSET)
-    # A skewed quantity has real values at any distance, so it gets no range.
-    if kind == "measurement" and std <= _RANGE_VARIATION_LIMIT * mean:
-        low, high = (float(f"{mean + sign * _RANGE_DISTANCE * std:.3g}") for sign in (-1, 1))
-        return replace(spec, minimum=max(low, 0.0), maximum=high) if low < mean < high else spec
-    return spec
+    if kind != "measurement" or std > _POSITIVE_VARIATION * mean:
+        return spec
+    if std > _REGULATED_VARIATION * mean:  # A lactate that varies little in a ward is tenfold in shock.
+        return replace(spec, minimum=0.0)
+    low = max(min(mean - _RANGE_DISTANCE * std, mean / _RANGE_RATIO), 0.0)
+    high = max(mean + _RANGE_DISTANCE * std, mean * _RANGE_RATIO)
+    return replace(spec, minimum=float(f"{low:.3g}"), maximum=float(f"{high:.3g}"))

@@ -14,7 +14,7 @@ from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.sources.csv.decimal_marks import DecimalMarkResolver
 from mtfed.data.sources.csv.numbers import parse_number
 from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, Readings, open_table
-from mtfed.data.vocabulary import normalize_spelling
+from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.definition import FeatureKind, FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
@@ -147,7 +147,8 @@ def _create_feature(
             "give a mean and a positive std, or leave both empty for a code without a value"
         )
     kind_cell, static_cell = (
-        "" if row[name].lower() in MISSING_MARKERS else row[name].lower() for name in ("kind", "static")
+        "" if row[name].lower() in MISSING_MARKERS else normalize_code(row[name])
+        for name in ("kind", "static")
     )
     if (kind := next((name for name in _KINDS if name == kind_cell), None)) is None and kind_cell:
         raise DataError(f"{location} has kind {row['kind']!r}; it must be {', '.join(_KINDS)} or empty")

@@ -3,14 +3,14 @@
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import polars as pl
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.rules.codes import CONVERTED_PREFIX, CodeMatcher
 from mtfed.data.rules.mapping import CodeMapping, MappingRule
-from mtfed.data.rules.records import CodeRules, DataRules
+from mtfed.data.rules.records import OPPOSITE_FIELDS, CodeRules, DataRules
 from mtfed.data.rules.result_words import (
     AMBIGUOUS_WORDS,
     NO_WORDS,
@@ -106,8 +106,10 @@ class CodeTable:
         self._rules, self._mapping, self._cohort_words = rules, mapping, cohort_words
         self._matcher = None if features is None else CodeMatcher(features)
         self._is_ignored, self.keeps_all_codes = is_ignored, features is None
-        stated_fields = (*_LIST_FIELDS, "time_codes", "category_codes")
-        self._stated = {name: _index_codes([(0, rules.stated)], name) for name in stated_fields}
+        self._stated: dict[str, set[str]] = {}
+        for name in (*_LIST_FIELDS, "time_codes", "category_codes"):
+            for code in getattr(rules.stated, name):
+                self._stated.setdefault(normalize_spelling(code), set()).add(name)
         proposals = [(item.batch, item) for item in rules.proposed]
         self._proposed = {name: _index_codes(proposals, name) for name in _LIST_FIELDS}
         sections = (*rules.proposed, rules.stated)
@@ -124,11 +126,18 @@ class CodeTable:
         )
         pairs = [*parts, *(code.rpartition("//")[::2] for code, _ in mapping.rules)]
         self._numeric = {normalize_spelling(code) for code, text in pairs if _NUMBER.fullmatch(text) and code}
+        self._clear_table()
+
+    def _clear_table(self) -> None:
         self._table = pl.DataFrame(schema={**KEY_SCHEMA, **_COLUMN_TYPES})
+        self._indexes: dict[tuple[Any, ...], int] = {}
+        self._columns: dict[str, pl.Expr] = {}
 
     def get(self, column: str) -> pl.Expr:
         """Return `column` of the key or of `_Reading` for events with `key_index`."""
-        return pl.lit(self._table[column]).gather(pl.col("key_index")).alias(column)
+        if column not in self._columns:
+            self._columns[column] = pl.lit(self._table[column]).gather(pl.col("key_index")).alias(column)
+        return self._columns[column]
 
     def has_any(self, column: str) -> bool:
         return self._table[column].any()
@@ -136,25 +145,31 @@ class CodeTable:
     def limit_size(self) -> None:
         """Any earlier `key_index` becomes invalid."""
         if self._table.height > _MAXIMUM_KEY_COUNT:
-            self._table = self._table.clear()
+            self._clear_table()
 
     def add_key_indexes(self, events: pl.DataFrame) -> pl.DataFrame:
         """Add `key_index` to `events`, which have the columns of `KEY_SCHEMA`."""
         used = ["code", *(name for name in KEY_SCHEMA.names()[1:] if events[name].count())]
-        is_unused = [pl.col(name).is_null() for name in KEY_SCHEMA if name not in used]
-
-        def find_indexes() -> pl.Series:
-            keys = self._table.select(*KEY_SCHEMA).with_row_index("key_index").filter(True, *is_unused)
-            joined = events.select(used).join(keys, used, "left", nulls_equal=True, maintain_order="left")
-            return joined["key_index"]
-
-        if (indexes := find_indexes()).has_nulls():
-            keys = events.filter(indexes.is_null()).select(*KEY_SCHEMA).unique()
-            rows = [self._resolve_key(*key) for key in keys.iter_rows()]
-            readings = pl.DataFrame(rows, _COLUMN_TYPES, orient="row")
-            self._table = pl.concat([self._table, keys.hstack(readings)], rechunk=True)
-            indexes = find_indexes()
-        return events.with_columns(indexes)
+        distinct = events.select(used).unique()
+        keys = list(
+            zip(
+                *(
+                    distinct[name].to_list() if name in used else [None] * distinct.height
+                    for name in KEY_SCHEMA
+                ),
+                strict=True,
+            )
+        )
+        if new_keys := [key for key in keys if key not in self._indexes]:
+            rows = [(*key, *self._resolve_key(*key)) for key in new_keys]
+            self._indexes |= {key: index for index, key in enumerate(new_keys, self._table.height)}
+            self._table = pl.concat(
+                [self._table, pl.DataFrame(rows, self._table.schema, orient="row")], rechunk=True
+            )
+            self._columns = {}
+        distinct = distinct.with_columns(key_index=pl.Series(map(self._indexes.get, keys), dtype=pl.UInt32))
+        joined = events.select(used).join(distinct, used, "left", nulls_equal=True, maintain_order="left")
+        return events.with_columns(joined["key_index"])
 
     def _resolve_key(self, code: str, unit: str | None, modifier: str | None, suffix: str | None) -> _Reading:
         mapping, key = self._mapping, normalize_spelling(code)
@@ -176,15 +191,18 @@ class CodeTable:
             else:
                 target = target and target + ending
             local_code += ending
+        target_key = key if target == code else normalize_spelling(target or "")
+        # The user may name the local code or the schema's, with or without the suffix. The closest decides.
+        stated = self._find_stated_fields([local_code, code, target, rule.code])
         is_label = key in self._proposed["label_codes"] and not rule.is_verified
-        if is_label or key in self._stated["label_codes"] or self._is_ignored(code):
+        if is_label or "label_codes" in stated or self._is_ignored(code):
             target = None
         index, spec = self._find_spec(target)
         limits = spec if spec and not rule.is_verified else FeatureSpec(code="")
-        target_key, has_kind = normalize_spelling(target or ""), bool(spec and spec.kind)
-        is_category = key in self._stated["category_codes"] or bool(spec and spec.kind == "category")
-        is_midnight_time = has_literal_times or key in self._stated["time_codes"]
-        date_batch = 0 if key in self._stated["date_codes"] else self._proposed["date_codes"].get(key)
+        has_kind = bool(spec and spec.kind)
+        is_category = "category_codes" in stated or bool(spec and spec.kind == "category")
+        is_midnight_time = has_literal_times or "time_codes" in stated
+        date_batch = 0 if "date_codes" in stated else self._proposed["date_codes"].get(key)
         return _Reading(
             target,
             CONVERTED_PREFIX + (unit or "") if rule.is_conversion else unit,
@@ -202,11 +220,11 @@ class CodeTable:
             (target or code).strip().upper().startswith(BIRTH_CODE),
             has_literal_times,
             is_midnight_time,
-            not is_midnight_time and key in self._stated["date_codes"],
+            not is_midnight_time and "date_codes" in stated,
             None if is_midnight_time else date_batch,
-            *self._decide_static(key, spec, has_literal_times),
-            self._placeholder_times.get(key),
-            *self._decide_words(code, key, rule, spec),
+            *self._decide_static(key, stated, spec, has_literal_times),
+            self._placeholder_times.get(key, self._placeholder_times.get(target_key)),
+            *self._decide_words(code, key, stated, rule, spec),
             has_categories=is_category or target_key in self._categorical or key in self._numeric,
             has_numeric_categories=is_category or not self._numeric.isdisjoint((key, target_key)),
             is_category=is_category,
@@ -226,15 +244,20 @@ class CodeTable:
             return None, None
         return index, self._matcher.features[index]
 
-    def _is_listed(self, key: str, field: str) -> bool:
-        return key in self._stated[field] or key in self._proposed[field]
+    def _find_stated_fields(self, codes: Iterable[str | None]) -> set[str]:
+        """Return the fields that list one of `codes`. Of two opposite fields, the earlier code's prevails."""
+        fields: set[str] = set()
+        for code in dict.fromkeys(filter(None, codes)) if self._stated else ():
+            listed = self._stated.get(normalize_spelling(code), set())
+            fields |= {name for name in listed if OPPOSITE_FIELDS.get(name) not in fields}
+        return fields
 
     def _decide_static(
-        self, key: str, spec: FeatureSpec | None, has_literal_times: bool
+        self, key: str, stated: set[str], spec: FeatureSpec | None, has_literal_times: bool
     ) -> tuple[int | None, str | None]:
-        if has_literal_times or key in self._stated["static_codes"]:
+        if has_literal_times or "static_codes" in stated:
             return None, "stated"
-        if key in self._stated["timed_codes"]:
+        if "timed_codes" in stated:
             return 0, "stated"
         if spec and isinstance(spec.is_static, bool):
             return None if spec.is_static else 0, "schema"
@@ -242,7 +265,7 @@ class CodeTable:
         return batch, "proposed" if batch is not None or key in self._proposed["static_codes"] else None
 
     def _decide_words(
-        self, code: str, key: str, rule: MappingRule, spec: FeatureSpec | None
+        self, code: str, key: str, stated: set[str], rule: MappingRule, spec: FeatureSpec | None
     ) -> tuple[Words, Words, int]:
         if self._matcher is None:
             return (words := self._cohort_words.get(code, NO_WORDS)), words, 0
@@ -250,9 +273,11 @@ class CodeTable:
             return NO_WORDS, NO_WORDS, 0
         has_categories = spec.mean is None and normalize_spelling(spec.code) in self._categorical
         is_category = has_categories or is_sex_code(code) or bool(self._mapping.find_rule(f"{code}//F"))
-        is_measured = self._is_listed(key, "measurement_codes") and key not in self._stated["flag_codes"]
+        is_measured = "measurement_codes" in stated or (
+            key in self._proposed["measurement_codes"] and "flag_codes" not in stated
+        )
         words = find_schema_words(spec, rule, is_category=is_category, is_measured=is_measured)
-        if words and self._is_listed(key, "flag_codes"):
+        if words and ("flag_codes" in stated or key in self._proposed["flag_codes"]):
             words |= Words.NONE | Words.PYTHON_NONE
         if spec.kind or is_declared_flag(rule, spec):
             return words, words, 0

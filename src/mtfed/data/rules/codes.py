@@ -4,60 +4,13 @@ import functools
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-import polars as pl
-
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.meds.directory import MAPPING_FILE
-from mtfed.data.rules.mapping import CodeMapping, MappingRule
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError
 
 CONVERTED_PREFIX = "converted "
 """It precedes the local unit of a value that the mapping has converted to the schema's unit."""
-
-
-def apply_mapping(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
-    """Rename the codes of `events`, convert their values, and remove those that `mapping` discards."""
-    if not mapping.rules:
-        return events
-    value = pl.col("numeric_value")
-    keys = events.group_by("code", "unit").agg(value.is_finite().any())
-    rules = [_select_rule(mapping, *key) for key in keys.iter_rows()]
-    conversions = keys.select("code", "unit").with_columns(
-        mapped_code=pl.Series([rule.code for rule in rules], dtype=pl.String),
-        mapped_unit=pl.Series(
-            [
-                CONVERTED_PREFIX + (unit or "") if rule.is_conversion else unit
-                for rule, unit in zip(rules, keys["unit"], strict=True)
-            ],
-            dtype=pl.String,
-        ),
-        factor=pl.Series([rule.factor for rule in rules], dtype=pl.Float64),
-        offset=pl.Series([rule.offset for rule in rules], dtype=pl.Float64),
-    )
-    return (
-        events.join(conversions, on=["code", "unit"], nulls_equal=True, maintain_order="left")
-        .with_columns(
-            (value * pl.col("factor") + pl.col("offset")).cast(pl.Float32),
-            code="mapped_code",
-            unit="mapped_unit",
-        )
-        .select(events.columns)
-        .drop_nulls("code")
-    )
-
-
-def _select_rule(mapping: CodeMapping, code: str, unit: str | None, has_value: bool) -> MappingRule:
-    if rule := mapping.find_rule(code, unit):
-        return rule
-    if has_value and mapping.needs_rule(code, unit):
-        raise DataMismatchError(
-            "wrong_unit",
-            f"{MAPPING_FILE} maps {code!r}, but not in unit {unit or ''!r}; add a line for that unit",
-        )
-    return MappingRule(code=mapping.renamed_codes.get(mapping.get_key(code), code))
 
 
 def get_stated_unit(unit: str | None) -> str | None:

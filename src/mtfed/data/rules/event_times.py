@@ -24,6 +24,18 @@ _INPUT_COLUMNS = (
     "batch",
     "key_index",
 )
+_LAST_TIME, _RESULT_TIME = pl.col("last_time"), pl.col("result_time")
+_HAS_PLACEHOLDER_DATE = calendar.is_placeholder_date(_TIME)
+_IS_PLACEHOLDER = calendar.is_past_placeholder(_TIME, pl.when(~_IS_CALENDAR).then(_LAST_TIME)) & (
+    ~_IS_BIRTH
+    # In a stay that starts on 2000-01-01, the age 100 is a birth on 1900-01-01.
+    | (
+        calendar.is_placeholder_birth(_TIME)
+        & ~(pl.col("has_offset_zero") & (_LAST_TIME < calendar.OFFSET_LIMIT)).fill_null(False)
+    )
+)
+_IS_AT_EPOCH_BIRTH = calendar.is_epoch(_TIME) & pl.col("is_at_birth")
+_HAS_RESULT_TIME = _RESULT_TIME.is_not_null() & ~calendar.is_placeholder_date(_RESULT_TIME) & ~_IS_BIRTH
 
 
 def read_times(
@@ -47,7 +59,7 @@ def read_times(
     is_open = times.is_unusual(subjects) | _IS_BIRTH | codes.get("placeholder_time").is_not_null()
     is_open_mask = events.select(is_open).to_series()
     unusual = events.filter(is_open_mask)
-    if rows is not None and unusual.select(calendar.is_placeholder_date(_TIME).any()).item():
+    if rows is not None and unusual.select(_HAS_PLACEHOLDER_DATE.any()).item():
         subjects = _extend_spans(subjects, rows)
     unusual = unusual.join(subjects, "subject_id", "left", maintain_order="left").with_columns(
         is_exact=pl.col("time_kind").eq_missing(EXACT) & trusts_exact_times, is_calendar=_is_calendar(rules)
@@ -122,20 +134,15 @@ def _read_midnights(
 
 def _select_defect(rules: DataRules, codes: CodeTable) -> pl.Expr:
     """A maximum date, such as the end of an open stay, is no defect: it follows every prediction time."""
-    last_time, result_time = pl.when(~_IS_CALENDAR).then("last_time"), pl.col("result_time")
-    is_placeholder = calendar.is_past_placeholder(_TIME, last_time) & (rules.stated.times != "relative")
-    # In a stay that starts on 2000-01-01, the age 100 is a birth on 1900-01-01.
-    has_offsets = pl.col("has_offset_zero") & (pl.col("last_time") < calendar.OFFSET_LIMIT)
-    is_placeholder &= ~_IS_BIRTH | (calendar.is_placeholder_birth(_TIME) & ~has_offsets.fill_null(False))
     # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
-    is_placeholder &= ~(calendar.is_epoch(_TIME) & codes.get("mean").is_null() & pl.col("is_at_birth"))
+    is_placeholder = _IS_PLACEHOLDER & ~(_IS_AT_EPOCH_BIRTH & codes.get("mean").is_null())
+    is_placeholder &= rules.stated.times != "relative"
     is_placeholder |= (times.select_start_time() == codes.get("placeholder_time")).fill_null(False)
     # A result time, which cannot precede the event, replaces a time that is unknown.
-    has_result_time = result_time.is_not_null() & ~calendar.is_placeholder_date(result_time) & ~_IS_BIRTH
     return (
-        pl.when(codes.get("has_literal_times") | _IS_EXACT | has_result_time)
+        pl.when(codes.get("has_literal_times") | _IS_EXACT | _HAS_RESULT_TIME)
         .then(None)
-        .when(is_placeholder | (_TIME.is_null() & result_time.is_not_null()))
+        .when(is_placeholder | (_TIME.is_null() & _RESULT_TIME.is_not_null()))
         .then(pl.lit(PLACEHOLDER))
         .when(_TIME.is_null(), codes.get("timed_batch") <= _BATCH)
         .then(pl.lit(NO_TIME))

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import re
 import tomllib
-from datetime import datetime, timedelta, timezone, tzinfo
+from datetime import date, datetime, timedelta, timezone, tzinfo
 from pathlib import Path
 from typing import Annotated, Literal
 from zoneinfo import ZoneInfo
@@ -32,18 +32,24 @@ _USER_HEADER = """\
 _GENERATED_MARKER = "# mtfed rewrites the rest of this file. It keeps the values, but not the comments.\n"
 _GENERATED_KEYS = ("columns", "proposed")
 _FIXED_OFFSET = re.compile(r"([+-])([01]\d):([0-5]\d)")
-OPPOSITE_FIELDS = (
+_CHOICES = {
+    "times": ("calendar", "relative"),
+    "midnight": ("date", "time"),
+    "label_midnight": ("date", "time"),
+}
+_OPPOSITE_PAIRS = (
     ("date_codes", "time_codes"),
     ("static_codes", "timed_codes"),
     ("flag_codes", "measurement_codes"),
     ("excluded_statuses", "included_statuses"),
 )
+OPPOSITE_FIELDS = {name: other for pair in _OPPOSITE_PAIRS for name, other in (pair, pair[::-1])}
 
 OffsetSeconds = Annotated[int, Meta(ge=-18 * 3600, le=18 * 3600)]
 
 
 class CodeRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The rules that may be stated or proposed. Codes are local codes, in any spelling."""
+    """The rules that may be stated or proposed. Codes have any spelling. Proposed ones are local codes."""
 
     date_codes: tuple[str, ...] = ()
     """00:00 stands for a date."""
@@ -55,7 +61,7 @@ class CodeRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`None` is a negative result, and not a missing one."""
     measurement_codes: tuple[str, ...] = ()
     """A word such as "positive" is not the value 1, unless the schema has a `kind`."""
-    placeholder_times: dict[str, datetime] = {}
+    placeholder_times: dict[str, Annotated[datetime, Meta(tz=False)]] = {}
     """By code, a further time that stands for an unknown one."""
     label_codes: dict[str, str] = {}
     """The task whose labels each code repeats. Such a code is no feature, in any batch."""
@@ -86,7 +92,7 @@ class StatedRules(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
     """The columns of MEDS's `code_modifier_columns` that do not change a code."""
 
     def __post_init__(self) -> None:
-        for first, second in OPPOSITE_FIELDS:
+        for first, second in _OPPOSITE_PAIRS:
             if common := set(getattr(self, first)) & set(getattr(self, second)):
                 raise ValueError(f"{min(common)!r} is in both {first} and {second}")
 
@@ -140,14 +146,29 @@ def read_rules(path: Path) -> DataRules | None:
                 parse_zone(name)
     except FileNotFoundError:
         return None
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError, UnicodeError, DataError) as error:
+    except (tomllib.TOMLDecodeError, UnicodeError, DataError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
     return rules
 
 
 @functools.lru_cache(maxsize=2)
 def _parse_rules(text: str) -> DataRules:
-    return msgspec.convert(tomllib.loads(text), DataRules)
+    document = tomllib.loads(text)
+    if isinstance(stated := document.get("stated"), dict):
+        for key, choices in _CHOICES.items():
+            if key in stated:
+                stated[key] = str(stated[key]).strip().lower()
+                if stated[key] not in choices:
+                    raise DataError(
+                        f"stated.{key} is {stated[key]!r}; it must be {' or '.join(map(repr, choices))}"
+                    )
+        if isinstance(times := stated.get("placeholder_times"), dict):
+            times |= {code: f"{time}T00:00:00" for code, time in times.items() if type(time) is date}
+    try:
+        return msgspec.convert(document, DataRules)
+    except msgspec.ValidationError as error:
+        is_misplaced = any(f"unknown field `{name}`" in str(error) for name in StatedRules.__struct_fields__)
+        raise DataError(f"{error}{'; write that line directly under [stated]' * is_misplaced}") from error
 
 
 def format_rules(rules: DataRules, previous_path: Path | None = None) -> bytes:
@@ -163,7 +184,7 @@ def format_rules(rules: DataRules, previous_path: Path | None = None) -> bytes:
     ]
     tables = {key: value for key, value in generated.items() if isinstance(value, dict)}
     suffix = _GENERATED_MARKER + tomli_w.dumps(tables) + "".join(sections)
-    with contextlib.suppress(OSError, ValueError):
+    with contextlib.suppress(OSError, ValueError, DataError):
         if previous_path:
             text = previous_path.read_text(encoding="utf-8-sig").partition(_GENERATED_MARKER)[0] + suffix
             if _parse_rules(text) == rules:

@@ -58,12 +58,11 @@ def _read_zone_file(path: Path) -> StatedRules:
 
 def merge_stated_rules(first: StatedRules, second: StatedRules) -> StatedRules:
     """Return the lines of both. Where they disagree, `first` decides."""
-    opposites = {name: other for pair in OPPOSITE_FIELDS for name, other in (pair, pair[::-1])}
     values: dict[str, Any] = {}
     for name, value in asdict(first).items():
         other_value = getattr(second, name)
         if isinstance(value, tuple):
-            overridden = set(getattr(first, opposites[name]) if name in opposites else ())
+            overridden = set(getattr(first, OPPOSITE_FIELDS[name]) if name in OPPOSITE_FIELDS else ())
             values[name] = tuple(
                 dict.fromkeys([*value, *(item for item in other_value if item not in overridden)])
             )
@@ -117,6 +116,9 @@ def accept_proposals(rules: DataRules) -> DataRules:
 
 
 def _convert_proposal(proposal: Proposal) -> StatedRules:
-    zone = proposal.time_zones[0] if len(proposal.time_zones) == 1 else None
-    codes = {name: getattr(proposal, name) for name in _CODE_FIELDS}
-    return StatedRules(time_zone=zone, times=proposal.times, **codes)
+    """Omit what is only the default. Stated, it would override the schema and exempt a code from checks."""
+    is_certain = len(proposal.time_zones) == 1 and proposal.time_zones != ("UTC",)
+    codes = {name: getattr(proposal, name) for name in _CODE_FIELDS if name != "static_codes"}
+    return StatedRules(
+        time_zone=proposal.time_zones[0] if is_certain else None, times=proposal.times, **codes
+    )

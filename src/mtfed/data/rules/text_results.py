@@ -17,8 +17,6 @@ _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
 NUMERIC_CODE_PATTERN = r"^(?:\d{3,5}|\d{2,3}\.\d{1,2})$"
 """A code of ICD-9 or CPT, which the import also reads as a number."""
-UNPADDED_CODE_PATTERN = r"^\d{1,5}(?:\.\d{1,2})?$"
-"""Such a code, which may have lost its leading zeros."""
 _TERMINOLOGY_WORD = (
     r"diagnos[ie]s|diag|dx|icd|cpt|hcpcs|drg|proc(?:edure)?[\W_]?code|诊断|(?:手术|疾病)[编代]码"
 )
