@@ -106,7 +106,7 @@ class Federation:
         self.initial_encoder = self.model.encoder
         self.retraining_count = 0
 
-    def plan_round(self, *, previous_quorums=None, retry_rms=()):
+    def plan_round(self, *, previous_quorums=None):
         return plan_round(
             definition=self.definition,
             epoch=1,
@@ -115,7 +115,6 @@ class Federation:
             settings=self.settings,
             label_counts=self.label_counts,
             previous_quorums=previous_quorums,
-            retry_rms=retry_rms,
             retraining_count=self.retraining_count,
         )
 

@@ -35,7 +35,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "891f8c56e2c76f2275cbc1835765701a9240092fb5664f3aaf7818968cb47e1c"
+GOLDEN_MODEL_HASH = "a2c08eee11d9f8fbf362e5aa872292750216a9426e3fbe7898fc87d17c576d24"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

@@ -1,24 +1,18 @@
-"""The sizes of updates and steps, and the range of a round's sum."""
-
-import dataclasses
+"""The sizes of updates and steps, and the limits of a task's sum."""
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from mtfed.codec import compute_training_encoder
-from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum, encode_rotated
-from mtfed.learning.lifecycle import create_learner
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
-from mtfed.protocol.learning import AggregationSettings, TrainingSettings
+from mtfed.protocol.learning import AggregationSettings
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.codes import UPDATE_SIZE
-from mtfed.updates.ranges import RangeOverflowError, check_range
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
-from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, STEP_SCALE, TASKS, Federation
+from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, TASKS, Federation
 
 PARAMETER_COUNT = LARGE_DEFINITION.layout.parameter_count
 FIRST_RELEASE_CODEC = {
@@ -37,28 +31,6 @@ def measure_sizes(**settings):
     )
     aggregate = federation.commit_round(SITE_IDS[:6])
     return aggregate.manifest.updates[0].receipt.size, len(aggregate.step)
-
-
-def commit_delta(federation, rms, *, retry_rms=()):
-    """Let every site send one delta, whose RMS is relative to the step scale. Return the relative error."""
-    plan = federation.plan_round(retry_rms=retry_rms)
-    results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS[:6]}
-    delta = results[SITE_IDS[0]].coefficients
-    delta = delta * np.float32(rms * STEP_SCALE / delta.std())
-    results = {
-        site_id: dataclasses.replace(result, coefficients=delta) for site_id, result in results.items()
-    }
-    model = federation.commit_results(plan, results, learner=create_learner(lambda _: [])).model
-    change = compute_training_encoder(federation.layout, model) - model.encoder
-    size = federation.layout.tensors[0].size
-    return np.linalg.norm(change[:size] - delta[:size]) / np.linalg.norm(delta[:size])
-
-
-def create_large_federation(**training):
-    settings = Settings(
-        tasks=TASKS, training=TrainingSettings(**training), codec=CodecSettings(downlink_bits=32)
-    )
-    return Federation(settings, definition=LARGE_DEFINITION)
 
 
 @pytest.mark.parametrize("pace", ["fixed", "continuous"])
@@ -96,80 +68,6 @@ def test_the_stored_defaults_of_the_first_release_select_the_automatic_sizes(cha
     assert measure_sizes(**stored) == measure_sizes(codec=CodecSettings(**changes))
 
 
-@pytest.mark.parametrize("growth_factor", [0.5, 1.4])
-def test_the_range_follows_the_sums(growth_factor):
-    federation = create_large_federation()
-    initial_rms = federation.plan_round().code.expected_rms[0]
-    assert max(commit_delta(federation, initial_rms * growth_factor**index) for index in range(6)) < 0.3
-
-
-@pytest.mark.parametrize("training", [{}, {"learning_rate": 0.2}, {"step_count": 500}])
-def test_an_overflow_refuses_the_round_and_the_next_one_commits(training):
-    """The sites' steps grow with these settings, which change after the range has adapted to small sums."""
-    federation = create_large_federation()
-    for rms in (0.03, 0.01):
-        commit_delta(federation, rms)
-    federation.settings = create_large_federation(**training).settings
-    rms = 6 * federation.settings.training.learning_rate * federation.settings.training.step_count
-    with pytest.raises(RoundRefusedError, match="overflowed") as error:
-        commit_delta(federation, rms)
-    assert (error.value.reason, federation.manifest.version) == (RefusalReason.IMPLAUSIBLE_SUM, 2)
-    assert commit_delta(federation, rms, retry_rms=error.value.retry_rms) < 0.2
-    assert commit_delta(federation, rms) < 0.2
-
-
-@pytest.mark.parametrize("factor", [1, 1000])
-@pytest.mark.parametrize(
-    ("settings", "rms", "minimum_retry_count"), [({}, 1, 1), ({}, 2, 2), ({"clip_factor": 100}, 10, 2)]
-)
-def test_the_range_widens_until_the_sum_fits(factor, settings, rms, minimum_retry_count):
-    federation = create_large_federation()
-    federation.settings = replace(federation.settings, aggregation=AggregationSettings(**settings))
-    for _ in range(6):
-        commit_delta(federation, 0.1 / factor)
-    retry_rms, retry_count, errors = (), 0, []
-    while not errors:
-        assert max(retry_rms, default=0) < 100
-        try:
-            errors.append(commit_delta(federation, rms, retry_rms=retry_rms))
-        except RoundRefusedError as error:
-            assert error.retry_rms[0] > max(retry_rms[:1], default=0)
-            retry_rms, retry_count = error.retry_rms, retry_count + 1
-    assert retry_count >= minimum_retry_count and errors[0] < 0.2
-
-
-@pytest.mark.parametrize("factor", [8, 1000])
-def test_one_wrapped_block_refuses_the_round_and_later_ranges_fit_it(factor):
-    """All other blocks of the sum keep their size."""
-    federation = create_large_federation()
-
-    def commit_large_block(factor, retry_rms=()):
-        plan = federation.plan_round(retry_rms=retry_rms)
-        result = federation.create_result(plan, SITE_IDS[0])
-        result.coefficients[:] *= 0.01
-        result.coefficients[-20_000:-12_000] *= factor
-        results = {
-            site_id: dataclasses.replace(
-                federation.create_result(plan, site_id), coefficients=result.coefficients
-            )
-            for site_id in SITE_IDS
-        }
-        federation.commit_results(plan, results)
-
-    for _ in range(4):
-        commit_large_block(1)
-    with pytest.raises(RoundRefusedError, match=r"overflowed in [1-3] of") as refusal:
-        commit_large_block(factor)
-    retry_rms = refusal.value.retry_rms
-    while federation.manifest.version == 4:
-        try:
-            commit_large_block(factor, retry_rms)
-        except RoundRefusedError as error:
-            retry_rms = error.retry_rms
-    for _ in range(4):
-        commit_large_block(factor)
-
-
 def test_a_task_sum_that_is_out_of_range_refuses_the_round():
     """Wrong masks with a valid checksum could give such a sum."""
     federation = Federation()
@@ -193,18 +91,3 @@ def test_a_task_update_that_is_out_of_range_refuses_the_round():
     with pytest.raises(RoundRefusedError, match=f"of {SITE_IDS[0]} are out of range") as error:
         federation.commit_results(plan, results)
     assert error.value.reason == RefusalReason.SUSPECT_UPDATE
-
-
-@pytest.mark.parametrize("bits", [8, 16])
-def test_one_coefficient_cannot_wrap_its_block_unnoticed(bits):
-    """The second round of signs spreads it over unequal values, so they do not all wrap alike."""
-    federation, generator = Federation(), np.random.default_rng(0)
-    code = replace(federation.plan_round().code, bits=bits)
-    values, seed = np.zeros(federation.layout.parameter_count, np.float32), code.subspace.seed
-    for magnitude in range(20, 1000, 4):
-        values[-1] = magnitude
-        residues = encode_rotated(
-            values, sign_seed=seed, dtype=np.dtype(f"<u{bits // 8}"), generator=generator
-        )
-        with pytest.raises(RangeOverflowError):
-            check_range(federation.layout, code, TrainingSettings(), residues)

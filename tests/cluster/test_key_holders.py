@@ -214,17 +214,15 @@ async def start_three_key_holders(start_cluster, cohort, *, site_build, replica_
     return cluster
 
 
-async def test_a_wrong_answer_does_not_hide_an_overflow(start_cluster, small_cohort):
+async def test_a_wrong_answer_does_not_hide_a_wrapped_sum(start_cluster, small_cohort):
     cluster = await start_three_key_holders(
         start_cluster, small_cohort, site_build=answering_wrongly, replica_build=narrow_first_range
     )
-    while not (results := await cluster.admin.get_rounds(1)):
-        await asyncio.sleep(0.2)
-    refusal = decode(await cluster.admin.get_blob(get_refusal_key(results[0])), Refusal)
-    assert "overflowed" in refusal.message
+    await cluster.wait_for_version(1)
+    manifest = await cluster.admin.get_manifest(1)
+    assert manifest.round_number == 1 and manifest.is_encoder_sum_wrapped
     (replica,) = (await cluster.admin.get_status()).replicas
     assert any(f"are avoided: {answering_wrongly.SITE_ID} in round" in alert for alert in replica.alerts)
-    await cluster.wait_for_version(1)
 
 
 async def test_a_wrong_answer_that_the_round_does_not_need_names_its_key_holder(start_cluster, small_cohort):

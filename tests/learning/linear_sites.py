@@ -15,7 +15,6 @@ from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation
 from tests.learning.cohort import VALUE_CHANNELS
@@ -72,13 +71,10 @@ def create_federation(directory, tasks, datasets, policy=None, *, seed=0, encode
 
 
 def finish_cycle(federation, **options):
-    """Run rounds until one only validates. Another rate can make a round's sum overflow."""
+    """Run rounds until one only validates."""
     for _ in range(40):
-        try:
-            if read_state(federation.run_round(**options)).cycle.has_ended:
-                return
-        except RoundRefusedError as error:
-            assert error.reason is RefusalReason.IMPLAUSIBLE_SUM
+        if read_state(federation.run_round(**options)).cycle.has_ended:
+            return
     raise AssertionError("the cycle has not ended after 40 rounds")
 
 

@@ -1,6 +1,5 @@
 """No split into sites and no learning rate makes training diverge."""
 
-import contextlib
 import dataclasses
 
 import numpy as np
@@ -12,7 +11,6 @@ from mtfed.learning.directive import get_state
 from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.state import read_state
-from mtfed.updates.ranges import RangeOverflowError
 from tests.aggregation.directives import convert_to_release_state
 from tests.learning.linear_sites import (
     BINARY,
@@ -228,8 +226,7 @@ def test_a_diverged_model_recovers_although_some_heads_miss_the_start_of_its_cha
     federation.apply_settings(replace(settings, tasks=tasks))
     federation.retraining_count += 1
     for _ in range(stale_round_count):
-        with contextlib.suppress(RangeOverflowError):
-            federation.run_round()
+        federation.run_round()
     tasks = TASKS | dict.fromkeys(stale_tasks, replace(REGRESSION, quorum=2))
     federation.apply_settings(replace(settings, tasks=tasks))
     for _ in range(2):

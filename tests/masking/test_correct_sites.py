@@ -22,7 +22,7 @@ pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
 def commit_versions(federation, version_count, *, flagged_sites=()):
-    """Only an overflow may refuse a round. All updates commit, with flags only at `flagged_sites`."""
+    """Only a class minimum may refuse a round. All updates commit, with flags only at `flagged_sites`."""
     last_version, last_round = federation.manifest.version + version_count, 16 + 2 * version_count
     for _ in range(last_round):
         plan = federation.open_round()
@@ -30,7 +30,7 @@ def commit_versions(federation, version_count, *, flagged_sites=()):
         try:
             manifest = federation.commit_round(plan, payloads)
         except RoundRefusedError as error:
-            assert error.reason in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.BELOW_CLASS_MINIMUM), error
+            assert error.reason is RefusalReason.BELOW_CLASS_MINIMUM, error
             continue
         assert len(manifest.receipts) == len(federation.label_counts)
         assert {item.site_id for item in manifest.receipts if item.summary.is_scaled_down} <= {*flagged_sites}

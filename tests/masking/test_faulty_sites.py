@@ -125,7 +125,9 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part,
     while faulty.manifest.version < 12:
         plan = correct.open_round()  # Both use the same round numbers, and so the same batches.
         is_committed, _ = run_faulty_round(faulty, "site-7", context=context)
-        assert plan.code.bits == bits and plan.round_number <= faulty.manifest.version + 2
+        assert (
+            plan.code.is_bounded or plan.code.bits == bits
+        ) and plan.round_number <= faulty.manifest.version + 2
         if is_committed:
             payloads = {
                 item.site_id: correct.create_payload(plan, item.site_id) for item in faulty.manifest.receipts
@@ -140,15 +142,16 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part,
 
 
 @pytest.mark.parametrize(("site_count", "faulty_id"), [(60, "site-59"), (60, "site-30"), (5, "site-0")])
-def test_scaled_residues_of_a_site_of_any_weight_are_never_committed(site_count, faulty_id, tmp_path):
+def test_scaled_residues_of_a_site_of_any_weight_are_never_applied(site_count, faulty_id, tmp_path):
     """Those of the smallest site hardly change the sum, and those of the largest are uniform."""
     federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(site_count))
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
     for _ in range(2):
         federation.run_round()
     context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
-    outcomes = [run_faulty_round(federation, faulty_id, context=context) for _ in range(2)]
-    assert outcomes == [(False, set()), (False, {faulty_id})]
+    is_committed, named_sites = run_faulty_round(federation, faulty_id, context=context)
+    assert not named_sites and (not is_committed or federation.manifest.is_encoder_sum_wrapped)
+    assert run_faulty_round(federation, faulty_id, context=context) == (False, {faulty_id})
     assert len(federation.run_round().updates) == site_count - 1
 
 

@@ -12,14 +12,13 @@ from msgspec.structs import replace
 from mtfed.aggregation import planning
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.learning import training_phase
-from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.tasks.statistics import NOISE_SCALE
 from mtfed.updates.assignments import create_assignment
-from mtfed.updates.ranges import RangeOverflowError
 from tests.aggregation.federation import Federation
 from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.faults import corrupt_residues, run_faulty_round
@@ -249,12 +248,12 @@ def test_rounds_without_a_quorum_spend_the_budget_of_one(minimum_masked_count, t
 
 
 def refuse_unmasked_sum(federation):
-    """Run a round whose sum overflows after the key holders have answered."""
-    plan, error = federation.open_round(), RangeOverflowError("the sum has overflowed", ())
+    """Run a round that is refused after the key holders have answered."""
+    plan, error = federation.open_round(), RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, "out of range")
     payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
     with (
-        mock.patch("mtfed.updates.sums.check_range", side_effect=error),
-        pytest.raises(RangeOverflowError),
+        mock.patch("mtfed.updates.sums.has_wrapped", side_effect=error),
+        pytest.raises(RoundRefusedError, match="out of range"),
     ):
         federation.commit_round(plan, payloads)
 

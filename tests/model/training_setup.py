@@ -18,7 +18,6 @@ from mtfed.protocol.settings import Settings
 from mtfed.site.rounds.bounds import clip_deltas
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.limits import compute_delta_limit
-from mtfed.updates.ranges import RangeOverflowError
 from tests.aggregation.federation import Federation
 
 CODE_COUNT = 4
@@ -101,9 +100,8 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
     tasks = {name: replace(task, quorum=1) for name, task in TASKS.items()}
     label_counts = {"site": dict.fromkeys(names, REGISTERED_LABEL_COUNT)}
     federation = Federation(Settings(tasks=tasks), label_counts, definition, model)
-    retry_rms = ()
     while federation.manifest.version < round_count:
-        plan = federation.plan_round(retry_rms=retry_rms)
+        plan = federation.plan_round()
         assignment = create_assignment(plan, "site", seconds_remaining=1)
         inputs = create_round(
             federation.model,
@@ -122,10 +120,5 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
             label_counts["site"],
             largest_rms=largest_rms,
         )
-        try:
-            federation.commit_results(plan, {"site": result})
-            retry_rms = ()
-        except RangeOverflowError as error:
-            assert not retry_rms, "the round after an overflow must commit"
-            retry_rms = error.retry_rms
+        federation.commit_results(plan, {"site": result})
     return federation.model

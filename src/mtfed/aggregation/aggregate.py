@@ -91,7 +91,7 @@ def aggregate_round(
         early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(definition.layout, plan)
     )
     sums, release = _release_sums(update_sum, receipts, answers, read_payload)
-    if release.is_encoder_withheld:
+    if release.is_encoder_withheld or sums.is_wrapped:
         updates = tuple(replace(update, weight=0.0) for update in updates)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
@@ -121,6 +121,7 @@ def aggregate_round(
         step_hash=hash_bytes(step.data),
         optimizer_state_hash=None if step.optimizer_state is None else hash_bytes(step.optimizer_state),
         is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,
+        is_encoder_sum_wrapped=sums.is_wrapped or UNSET,
         settings=plan.settings,
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
@@ -204,7 +205,7 @@ def _complete_state(
     state = replace(
         state,
         label_references=count_label_votes(plan, sealed.sums),
-        expected_rms=sealed.sums.expected_rms or state.expected_rms,
+        expected_rms=sealed.sums.expected_rms or UNSET,
         class_margins={}
         if robust_tasks is UNSET
         else {task: task in robust_tasks for task, sites in sealed.task_sites.items() if sites},

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -43,6 +43,7 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import plan_code, select_downlink_bits
+from mtfed.updates.ranges import bound_range
 from mtfed.updates.segments import UpdateCodec
 
 MINIMUM_HEAD_QUORUM = 2
@@ -131,7 +132,6 @@ def plan_round(
     label_counts: Mapping[str, Mapping[str, int]],
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
-    retry_rms: Sequence[float] = (),
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     forgetting_count: int = 0,
@@ -142,8 +142,7 @@ def plan_round(
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
-    `retry_rms` is that of the last `RangeOverflowError` since `base`, and `tasks_below_minimum` has the tasks
-    of every `ClassMinimumError`.
+    `tasks_below_minimum` has the tasks of every `ClassMinimumError` since `base`.
     """
     member_counts = select_label_counts(settings, label_counts)
     voting = LabelVoting(member_counts, site_policies)
@@ -167,9 +166,8 @@ def plan_round(
     )
     directive, code = voting.add_checks(learner.plan_training(base_state, context), base), None
     if directive.trains_encoder:
-        code = plan_code(
-            definition, settings, directive.state, round_number=round_number, retry_rms=retry_rms
-        )
+        measured_rms = directive.state.expected_rms if settings.training == base.settings.training else ()
+        code = plan_code(definition, settings, measured_rms or (), round_number=round_number)
     quorums = compute_quorums(settings, member_counts, previous_quorums)
     pooled_tasks = robust_tasks if code else ()
     plan = RoundPlan(
@@ -195,13 +193,14 @@ def plan_round(
             settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
         ),
         untrained_tasks=list_idle_tasks(base, directive.state),
-        is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
+        is_follow_up=bool(base.is_encoder_sum_wrapped)
+        or previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
         is_last_round_unread=previous_refusal in _UNANSWERED_REASONS
         or (previous_refusal is not None and key_holders is None),
     )
     if key_holders is not None:
         plan = replace(plan, masking=_plan_masking(definition, plan, key_holders, pooled_tasks))
-    return _add_members(plan, context, directive, policies, pooled_tasks)
+    return bound_range(_add_members(plan, context, directive, policies, pooled_tasks))
 
 
 def _list_robust_tasks(

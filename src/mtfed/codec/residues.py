@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec import kernels
 from mtfed.codec.geometry import BLOCK_SIZE, Vector
-from mtfed.codec.hash_stream import generate_sign_bits
+from mtfed.codec.hash_stream import generate_sign_bits, read_hash_stream
 
 Residues = NDArray[np.unsignedinteger[Any]]
 """Little-endian unsigned integers. NumPy adds them modulo their range."""
@@ -31,10 +31,16 @@ def get_rotated_length(value_count: int) -> int:
 
 
 def rotate_values(values: Vector, *, sign_seed: bytes) -> Vector:
-    """Return `values`, padded to whole blocks and rotated. The rotation preserves each block's norm."""
+    """Return `values`, padded to whole blocks and rotated. Every block gets about the same energy.
+
+    Each block is rotated, dealt out to all blocks, and rotated again. That preserves the norm.
+    """
     rotated = np.zeros(get_rotated_length(len(values)), np.float32)
     rotated[: len(values)] = values
-    kernels.apply_rotation(rotated, _generate_signs(sign_seed, len(rotated)))
+    first_signs, second_signs = _generate_signs(sign_seed, len(rotated))
+    kernels.apply_rotation(rotated, first_signs)
+    rotated = rotated.reshape(-1, BLOCK_SIZE).T.flatten()
+    kernels.apply_rotation(rotated, second_signs)
     return rotated
 
 
@@ -54,8 +60,18 @@ def encode_rotated(
 def decode_rotated(residues: Residues, *, sign_seed: bytes, value_count: int) -> Vector:
     """Return the values of a sum of `encode_rotated` results, bit for bit on any CPU."""
     values = center_residues(residues)
-    kernels.invert_rotation(values, _generate_signs(sign_seed, len(values)))
-    return values[:value_count] * np.float32(1 / 64)
+    first_signs, second_signs = _generate_signs(sign_seed, len(values))
+    kernels.invert_rotation(values, second_signs)
+    values = values.reshape(BLOCK_SIZE, -1).T.flatten()
+    kernels.invert_rotation(values, first_signs)
+    return values[:value_count] * np.float32(1 / 64**2)
+
+
+def select_half(value_count: int, *, sign_seed: bytes) -> NDArray[np.intp]:
+    """Return a pseudorandom index of each pair of adjacent values, and a last single one."""
+    firsts = np.arange(0, value_count, 2)
+    offsets = np.frombuffer(read_hash_stream(sign_seed + b"/half", 0, len(firsts)), np.uint8) % 2
+    return np.asarray(np.minimum(firsts + offsets, value_count - 1))
 
 
 def center_residues(residues: Residues) -> Vector:
@@ -111,4 +127,5 @@ def _get_half_modulus(dtype: np.dtype[Any]) -> int:
 
 
 def _generate_signs(sign_seed: bytes, length: int) -> NDArray[np.uint8]:
-    return generate_sign_bits(sign_seed, slice(0, length // BLOCK_SIZE))
+    """Return a row of sign bits for each of the two rotations."""
+    return generate_sign_bits(sign_seed, slice(0, 2 * length // BLOCK_SIZE)).reshape(2, -1)

@@ -15,6 +15,8 @@ class RoundSums:
     """The weighted mean of the sites' coefficients. It is empty in a validation round."""
     step_scales: tuple[float, ...]
     expected_rms: tuple[float, ...]
-    """The `UplinkCode.expected_rms` of the next round."""
+    """The `UplinkCode.expected_rms` of the next round. It is empty if this one has measured none."""
+    is_wrapped: bool = False
+    """Whether the encoder's sum has outgrown its range, so that `mean_delta` is zero."""
     rounding_errors: tuple[float, ...] = ()
     """For each tensor, a bound on the standard deviation of the rounding error in `mean_delta`."""

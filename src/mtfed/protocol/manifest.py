@@ -80,6 +80,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     optimizer_state_hash: Digest | None
     is_optimizer_reset: bool = False
     """Whether the parent's optimizer state was lost, so that this round started from zeros."""
+    is_encoder_sum_wrapped: bool | UnsetType = UNSET
+    """Whether the encoder's sum outgrew its measured range, so that the round trained only the heads."""
     settings: Settings
     encoder_quorum: PositiveCount
     updates: tuple[IncludedUpdate, ...]

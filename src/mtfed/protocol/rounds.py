@@ -49,6 +49,10 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
     bits: Literal[8, 16]
     expected_rms: tuple[Positive, ...]
     """The expected RMS of each tensor's weighted sum, relative to its step scale. It sets the range."""
+    is_bounded: bool = False
+    """Whether the range is derived from the sites' limits, because none has been measured."""
+    is_halved: bool = False
+    """Whether only half of the coefficients are sent, so that 16 bits take the bytes of 8."""
 
 
 class RoundPlan(Struct, frozen=True, kw_only=True):
@@ -141,7 +145,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[5] = 5
+    format_version: Literal[6] = 6
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest

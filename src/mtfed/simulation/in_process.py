@@ -43,7 +43,6 @@ from mtfed.site.rounds.training import DeclineError, SiteTrainer, apply_policy
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, validate_update
-from mtfed.updates.ranges import RangeOverflowError, select_retry_rms
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""
@@ -116,7 +115,6 @@ class InProcessFederation:
         """Raise it and remove a site's `label_counts` for the effect of `mtfed admin revoke --forget`."""
         self.initial_encoder = initial_model.encoder
         self._refusal_reason: RefusalReason | None = None
-        self._retry_rms: tuple[float, ...] = ()
         self._tasks_below_minimum: set[str] = set()
         self._settings = settings
         self._site_configuration = SiteConfiguration(
@@ -179,7 +177,6 @@ class InProcessFederation:
             key_holders=key_holders,
             previous_quorums=self._quorums,
             previous_refusal=self._refusal_reason,
-            retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
             forgetting_count=self.forgetting_count,
@@ -226,7 +223,7 @@ class InProcessFederation:
                     raise
         try:
             return self.commit_round(plan, payloads)
-        except (ClassMinimumError, RangeOverflowError):  # A cluster also opens the next round at once.
+        except ClassMinimumError:  # A cluster also opens the next round at once.
             return self.run_round(absent_sites=absent_sites, transform_result=transform_result)
 
     def commit_round(
@@ -254,11 +251,11 @@ class InProcessFederation:
                 thread_count=thread_count,
             )
         except RoundRefusedError as error:
-            self._refusal_reason, self._retry_rms = error.reason, select_retry_rms(self._retry_rms, error)
+            self._refusal_reason = error.reason
             self.suspended_sites.update(error.site_ids if isinstance(error, FaultySiteError) else ())
             self._tasks_below_minimum.update(error.tasks if isinstance(error, ClassMinimumError) else ())
             raise
-        self._refusal_reason, self._retry_rms, self._tasks_below_minimum = None, (), set()
+        self._refusal_reason, self._tasks_below_minimum = None, set()
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
         models[self.manifest.version] = self.model
         self._anchor_versions = select_anchor_versions(

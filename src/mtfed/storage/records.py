@@ -136,7 +136,7 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     suspect_sites: tuple[Name, ...] = ()
     """Only releases 0.3.0 and 0.3.1 set it."""
     retry_rms: tuple[Positive, ...] = ()
-    """That of the last `RangeOverflowError` since `latest`, unless a site was suspended after it."""
+    """No longer written."""
     wrong_answers: dict[Name, WrongAnswer] = {}
     """The last one of each key holder that is still avoided, so that a new leader avoids it too."""
 

@@ -1,14 +1,11 @@
 """A round's additive code and the rate of its step. Every site sends the same size, at any pace."""
 
 from collections.abc import Sequence
-from typing import Literal
 
 from mtfed.codec import derive_sign_seed
 from mtfed.codec.sizes import MAXIMUM_QUANTIZED_BITS
 from mtfed.codec.subspace import reduce_layout, select_shapes
-from mtfed.learning.state import LearnerState
 from mtfed.protocol.definition import Definition, Subspace
-from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import UplinkCode
 from mtfed.protocol.settings import Settings
 
@@ -17,37 +14,23 @@ UPDATE_SIZE = 400_000
 STEP_BITS = 4.0
 """The step's bits per coefficient."""
 
-_INITIAL_RMS_FACTOR = {8: 4, 16: 2}
-"""By bit count. Before any is measured, `expected_rms` is this multiple of the local steps' sum of rates."""
-_MAXIMUM_RMS = 1e6
-"""It keeps the plan valid and the ranges finite at any learning rate."""
-
-
-def compute_initial_rms(training: TrainingSettings, bits: int) -> float:
-    return _INITIAL_RMS_FACTOR[bits] * training.learning_rate * max(training.step_count, 1)
-
 
 def plan_code(
-    definition: Definition,
-    settings: Settings,
-    state: LearnerState,
-    *,
-    round_number: int,
-    retry_rms: Sequence[float],
+    definition: Definition, settings: Settings, measured_rms: Sequence[float], *, round_number: int
 ) -> UplinkCode:
-    """Return the code of a training round. `retry_rms` is that of the last `RangeOverflowError`, if any."""
+    """Return the code of a training round. Without `measured_rms`, `ranges.bound_range` sets its range."""
     layout, uplink_bits = definition.layout, settings.codec.uplink_bits
     size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
-    bits: Literal[8, 16] = 16 if 2 * layout.parameter_count <= size else 8
-    initial_rms = compute_initial_rms(settings.training, bits)
-    expected_rms = retry_rms or state.expected_rms or (initial_rms,) * len(layout.tensors)
+    has_size_for_16_bits = 2 * layout.parameter_count <= size
     return UplinkCode(
         subspace=Subspace(
             seed=derive_sign_seed(definition.seed, round_number, "uplink"),
             shapes=select_shapes(layout, code_count=len(definition.features), value_count=size),
         ),
-        bits=bits,
-        expected_rms=tuple(min(rms, _MAXIMUM_RMS) for rms in expected_rms),
+        bits=8 if measured_rms and not has_size_for_16_bits else 16,
+        expected_rms=tuple(measured_rms) or (1.0,) * len(layout.tensors),
+        is_bounded=not measured_rms,
+        is_halved=not measured_rms and not has_size_for_16_bits,
     )
 
 

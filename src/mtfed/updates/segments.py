@@ -3,6 +3,7 @@
 Each segment is encoded and decoded by itself, so one can be sent while the others are computed.
 """
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
@@ -23,6 +24,7 @@ from mtfed.codec.residues import (
     encode_rotated,
     get_rotated_length,
     rotate_values,
+    select_half,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive
@@ -114,7 +116,8 @@ class UpdateCodec:
             return SegmentSpec(name, np.dtype("<u1"), 0, CHECKSUM_LENGTH)
         count = reduce_layout(self.layout, self.code.subspace).parameter_count
         dtype = np.dtype(f"<u{self.code.bits // 8}")
-        return SegmentSpec(name, dtype, count, get_rotated_length(count) + CHECKSUM_LENGTH)
+        sent_count = -(-count // 2) if self.code.is_halved else count
+        return SegmentSpec(name, dtype, count, get_rotated_length(sent_count) + CHECKSUM_LENGTH)
 
     def compute_ranges(self, step_scales: Iterable[float]) -> Vector:
         """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
@@ -137,8 +140,8 @@ class UpdateCodec:
             return float(np.ceil(FIXED_POINT_SCALE * np.abs(values)).sum())
         if self.code is None:
             return 0.0
-        peak = float(np.abs(rotate_values(values, sign_seed=self.code.subspace.seed)).max())
-        return peak * (1 << (self.code.bits - 1))
+        rotated = rotate_values(values[self._select_sent(spec)], sign_seed=self.code.subspace.seed)
+        return float(np.abs(rotated).max()) * (1 << (self.code.bits - 1))
 
     def encode_segment(self, spec: SegmentSpec, values: Values, generator: np.random.Generator) -> Residues:
         """Return the residues of `values`, with their checksum. `generator` draws the encoder's rounding."""
@@ -147,19 +150,29 @@ class UpdateCodec:
         if spec.name != ENCODER_SEGMENT:
             residues = encode_fixed_point(np.pad(values, (0, len(values) % 2)))
         elif self.code is not None:
-            seed = self.code.subspace.seed
-            residues = encode_rotated(values, sign_seed=seed, dtype=spec.dtype, generator=generator)
+            sent, seed = values[self._select_sent(spec)], self.code.subspace.seed
+            residues = encode_rotated(sent, sign_seed=seed, dtype=spec.dtype, generator=generator)
         return append_checksum(residues)
 
     def decode_sum(self, spec: SegmentSpec, total: Residues) -> Values:
-        """Return the sum of the values of the unmasked segments whose modular sum is `total`."""
+        """Return the sum of the values of the unmasked segments whose modular sum is `total`.
+
+        If the code `is_halved`, the values that were not sent are zero, and the others keep the sum's norm.
+        """
         if spec.name != ENCODER_SEGMENT:
             return decode_fixed_point(total[: spec.value_count])
         if self.code is None:
             return np.zeros(0, np.float32)
-        return decode_rotated(
-            total[:-CHECKSUM_LENGTH], sign_seed=self.code.subspace.seed, value_count=spec.value_count
+        values, indexes = np.zeros(spec.value_count, np.float32), self._select_sent(spec)
+        values[indexes] = decode_rotated(
+            total[:-CHECKSUM_LENGTH], sign_seed=self.code.subspace.seed, value_count=len(values[indexes])
         )
+        return values * np.float32(math.sqrt(2)) if self.code.is_halved else values
+
+    def _select_sent(self, spec: SegmentSpec) -> NDArray[np.intp] | slice:
+        if self.code is None or not self.code.is_halved:
+            return slice(None)
+        return select_half(spec.value_count, sign_seed=self.code.subspace.seed)
 
 
 def _check_values(spec: SegmentSpec, values: Values) -> None:

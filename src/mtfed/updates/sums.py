@@ -17,13 +17,13 @@ from mtfed.learning.weights import compute_site_weight
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
-from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
 from mtfed.tasks.statistics import TaskStatistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import parse_segments
 from mtfed.updates.limits import RANGE_FACTOR, compute_exponent_limit
-from mtfed.updates.ranges import check_range, compute_next_rms, keep_untrained_rms
+from mtfed.updates.ranges import has_wrapped, measure_rms
 from mtfed.updates.segments import Segments, UpdateCodec
 
 ReadPayload = Callable[[Receipt], Buffer]
@@ -90,15 +90,17 @@ class UpdateSum:
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
         reduced = reduce_layout(layout, code.subspace)
-        check_range(reduced, code, self.plan.settings.training, residues[:-CHECKSUM_LENGTH])
+        is_wrapped = has_wrapped(residues[:-CHECKSUM_LENGTH])
         values = self._codec.decode_sum(self._codec.get_segment(ENCODER_SEGMENT), residues)
+        for tensor, indexes in reduced.iterate_slices():
+            if is_wrapped or (self.plan.trains_only_inputs and tensor.name != INPUT_TENSOR):
+                values[indexes] = 0
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         weight = weight or 1.0  # Sites that have only untrained tasks send zeros.
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
-        next_rms = compute_next_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))
-        if self.plan.trains_only_inputs:
-            next_rms = keep_untrained_rms(layout, code, next_rms)
+        error *= math.sqrt(2) if code.is_halved else 1
+        next_rms = measure_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))
         return RoundSums(
             rounding_errors=tuple(
                 error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
@@ -106,7 +108,8 @@ class UpdateSum:
             tasks=task_sums,
             mean_delta=values * self._codec.compute_ranges(step_scales) / np.float32(weight),
             step_scales=step_scales,
-            expected_rms=next_rms,
+            expected_rms=() if is_wrapped or (code.is_bounded and not values.any()) else next_rms,
+            is_wrapped=is_wrapped,
         )
 
     def _verify_checksum(self, name: str, residues: Residues) -> None:

@@ -177,6 +177,11 @@ def list_encoder_alerts(manifest: Manifest) -> list[str]:
             f"the encoder has not converged: it missed {cycle.withheld_fraction:.0%} of the last cycle's "
             f"training, {_WITHHOLDING_CAUSE}. {remedy} once enough sites can train it"
         ]
+    if manifest.is_encoder_sum_wrapped:
+        return [
+            f"round {manifest.round_number} trained only the heads, because the encoder's sum grew beyond "
+            "its range. The next round measures it anew"
+        ]
     is_masked_training = manifest.answers and cycle is not None and not cycle.has_ended
     if manifest.version <= 1 or not is_masked_training or any(update.weight for update in manifest.updates):
         return []

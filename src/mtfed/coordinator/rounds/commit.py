@@ -31,7 +31,6 @@ from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
-from mtfed.updates.ranges import RangeOverflowError, select_retry_rms
 
 _MAXIMUM_SUSPENSION_COUNT = 32
 """For each round, because a transaction has a limited size."""
@@ -86,10 +85,9 @@ class RoundCommitter:
             if expects_answer and needs_third_answer(error):
                 return False
             has_new_settings = record.settings_generation != self._view.settings.generation
-            is_repeated = error.reason in _REPEATED_REASONS or isinstance(error, RangeOverflowError)
+            is_repeated = error.reason in _REPEATED_REASONS
             is_superseded = has_new_settings or self._view.has_lower_quorum() or is_repeated
             result, blobs = self._prepare_refusal(result, receipts, error)
-            record = replace(record, retry_rms=select_retry_rms(record.retry_rms, error))
             for site_id in (
                 error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
             ):
@@ -168,7 +166,6 @@ class RoundCommitter:
             round_number=result.round_number,
             state=RoundState.FINISHED,
             latest=result.version or record.latest,
-            retry_rms=() if result.version else record.retry_rms,
             tasks_below_minimum=() if result.version else record.tasks_below_minimum,
         )
         if not await self._view.swap_records(

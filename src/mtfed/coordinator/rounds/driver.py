@@ -34,7 +34,7 @@ from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
-from mtfed.protocol.errors import FormatError, MtfedError, RefusalReason, UnavailableError
+from mtfed.protocol.errors import FormatError, MtfedError, UnavailableError
 from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import list_withheld_tasks
@@ -161,8 +161,7 @@ class RoundDriver:
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
         self._holder_history.adopt_wrong_answers(previous.wrong_answers)
-        has_overflowed = refusal_reason is RefusalReason.IMPLAUSIBLE_SUM and previous.plan_hash is None
-        self._holder_history.record_outcome(previous.round_number, None if has_overflowed else refusal_reason)
+        self._holder_history.record_outcome(previous.round_number, refusal_reason)
         key_holders = self._select_key_holders(previous.round_number + 1, label_counts) if is_masked else None
         if is_masked and key_holders is None:
             return
@@ -175,7 +174,6 @@ class RoundDriver:
             label_counts=label_counts,
             previous_quorums=quorums,
             previous_refusal=refusal_reason,
-            retry_rms=previous.retry_rms,
             tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
             site_policies={
@@ -201,7 +199,6 @@ class RoundDriver:
             quorums=plan.quorums,
             settings_generation=settings.generation,
             tasks_below_minimum=previous.tasks_below_minimum,
-            retry_rms=previous.retry_rms,
             wrong_answers=previous.wrong_answers,
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})

@@ -21,7 +21,6 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 from mtfed.storage.records import WrongAnswer
-from mtfed.updates.ranges import RangeOverflowError
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
@@ -36,8 +35,8 @@ ANSWER_REFUSAL_REASONS = (RefusalReason.KEY_HOLDERS_LOST, RefusalReason.IMPLAUSI
 
 
 def needs_third_answer(error: RoundRefusedError) -> bool:
-    """Whether one answer may have caused `error`. An overflow is found after the checksums have matched."""
-    return error.reason in ANSWER_REFUSAL_REASONS and not isinstance(error, RangeOverflowError)
+    """Whether one answer may have caused `error`."""
+    return error.reason in ANSWER_REFUSAL_REASONS
 
 
 class KeyHolderHistory:
