@@ -55,3 +55,14 @@ def test_a_batch_rewrites_only_the_shards_of_its_subjects(tmp_path):
     add_batch(tmp_path, 2, [7, 8])
     assert [path.name for path in times if path.stat().st_mtime_ns != times[path]] == ["1.parquet"]
     assert pl.read_parquet(tmp_path / "batches/000002/subjects.parquet")["subject_id"].to_list() == [7, 8]
+
+
+def test_the_first_batch_after_a_migration_splits_large_shards(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(shards, "SHARD_ROW_COUNT", 100)
+        add_batch(tmp_path, 0, list(range(30)))
+    add_batch(tmp_path, 1, [7, 40])
+    for name in ("data", "labels/death"):
+        tables = [pl.read_parquet(path) for path in (tmp_path / name).iterdir()]
+        assert sorted(table.height for table in tables) == [1, 5, 5, 5, 5, 5, 6]
+        assert sum(table["subject_id"].n_unique() for table in tables) == 31

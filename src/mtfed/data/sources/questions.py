@@ -95,10 +95,22 @@ class ColumnQuestions:
         layout = self._layout
         if not layout.is_wide:
             frame = frame.remove(is_birth(select_cell(self._table.find_column("code"))))
-        for index in (*layout.other_indexes, *layout.code_indexes):
-            if index not in layout.start_indexes and any(index not in entry for entry in self._questions):
-                self._check_later_times(frame, index, time_prefixes)
-                (self._check_wide_column if layout.is_wide else self._check_status)(frame, index)
+        indexes = [
+            index
+            for index in (*layout.other_indexes, *layout.code_indexes)
+            if index not in layout.start_indexes
+        ]
+        columns = {column.name: column for column in frame.get_columns()}
+        rows = frame.select("line", *(f"^{prefix}_(?:0|1|offset|kind)$" for prefix in time_prefixes))
+        has_dates = (
+            frame.select(has_date(select_cell(index)).any() for index in indexes).row(0) if indexes else ()
+        )
+        for index, may_be_time in zip(indexes, has_dates, strict=True):
+            if any(index not in entry for entry in self._questions):
+                cells = rows.hstack([columns[str(index)]])
+                if may_be_time or self._has_offsets:
+                    self._check_later_times(cells, index, time_prefixes)
+                (self._check_wide_column if layout.is_wide else self._check_status)(cells, index)
 
     def _check_status(self, frame: pl.DataFrame, index: int) -> None:
         key, cell = self._get_key(index), select_cell(index)

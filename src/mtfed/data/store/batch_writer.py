@@ -14,11 +14,10 @@ from mtfed.data.meds.parquet import translate_errors
 from mtfed.data.meds_writer import write_table
 from mtfed.data.store import batches
 from mtfed.data.store.batches import ChangeCounts
-from mtfed.data.store.facts import EventSource
+from mtfed.data.store.facts import EventSource, complete_event_rows
 from mtfed.data.store.shards import (
     Shard,
     ShardSet,
-    complete_event_rows,
     concatenate_rows,
     get_time_column,
     read_all_columns,
@@ -81,6 +80,8 @@ class BatchWriter:
         paths, subjects = self._spool_frames(frames)
         changes = ChangeCounts()
         if paths:
+            if batches.list_batch_numbers(self.update.directory) == [batches.MIGRATED_BATCH_NUMBER]:
+                shards.split_large_shards()
             assignments = shards.assign_shards(subjects)
             groups = _group_subjects(assignments, subjects)
             for path in paths if groups["group"].n_unique() > 1 else ():

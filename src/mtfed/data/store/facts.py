@@ -96,3 +96,16 @@ def select_event_time() -> pl.Expr:
 
 def add_missing_columns(rows: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
     return rows.with_columns(pl.lit(None, schema[name]).alias(name) for name in schema if name not in rows)
+
+
+def complete_event_rows(rows: pl.DataFrame, batch_number: int) -> pl.DataFrame:
+    """Give the `rows` of an `EventSource` the columns of an event file, with those of MEDS first."""
+    facts = (pl.col(name) if name in rows else pl.lit(None) for name in EVENT_FACTS)
+    rows = rows.with_columns(
+        fact.cast(data_type).alias(name)
+        for fact, (name, data_type) in zip(facts, EVENT_FACTS.items(), strict=True)
+    ).with_columns(batch=pl.lit(batch_number, pl.Int32))
+    if "time" not in rows:
+        rows = rows.with_columns(select_event_time())
+    names = ["subject_id", "time", "code", "numeric_value", "text_value", "unit", *EVENT_FACTS, *rows.columns]
+    return rows.select(list(dict.fromkeys(names)))

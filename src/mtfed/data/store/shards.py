@@ -14,7 +14,7 @@ import pyarrow as pa
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds_writer import write_table
-from mtfed.data.store.facts import DATE, EVENT_FACTS, NO_TIME, TIME_TYPE, select_event_time
+from mtfed.data.store.facts import DATE, NO_TIME, TIME_TYPE, select_event_time
 from mtfed.data.store.label_kinds import encode_label_kinds, read_label_kinds
 from mtfed.data.store.updates import Update
 from mtfed.protocol.errors import DataError
@@ -126,12 +126,10 @@ class ShardSet:
         A stored subject keeps its shards, and its new rows go to the primary one. New subjects fill the
         last numbered shard and then new ones, in the order of `row_counts`.
         """
-        stems = (name.removeprefix(f"{self.name}/").removesuffix(".parquet") for name in self._names)
-        last_number = max((int(stem) for stem in stems if stem.isdecimal()), default=0)
+        last_number = self._find_last_number()
         last_entries = self.index.filter(name=f"{self.name}/{last_number}.parquet")
-        start = min(last_entries["row_count"].first() or 0, SHARD_ROW_COUNT)
-        count = pl.col("row_count").cast(pl.Int64)
-        number = last_number + (count.cum_sum() - count + start) // SHARD_ROW_COUNT
+        start = min(next(iter(last_entries["row_count"]), 0), SHARD_ROW_COUNT)
+        number = last_number + _select_shard_offset(start)
         new_subjects = row_counts.join(self.index, "subject_id", "anti", maintain_order="left").select(
             "subject_id", name=pl.concat_str(pl.lit(f"{self.name}/"), number, pl.lit(".parquet"))
         )
@@ -144,6 +142,24 @@ class ShardSet:
                 pl.col("row_count").fill_null(0), is_primary=pl.col("subject_id").is_first_distinct()
             )
         )
+
+    def split_large_shards(self) -> None:
+        """Split the numbered shards of an earlier release. No batch may refer to their rows."""
+        next_number = self._find_last_number() + 1
+        large = self.index.filter(pl.col("row_count") > 2 * SHARD_ROW_COUNT)["name"].unique().sort()
+        for name in (name for name in large if self._get_number(name) is not None):
+            shard = self.read_shard(name)
+            counts = shard.rows.group_by("subject_id").agg(pl.max(self._time_column), row_count=pl.len())
+            parts = counts.sort(self._time_column, "subject_id").select(
+                "subject_id", shard_part=_select_shard_offset(0)
+            )
+            rows = shard.rows.join(parts, "subject_id", nulls_equal=True, maintain_order="left")
+            for index, part in enumerate(rows.partition_by("shard_part", include_key=False)):
+                part_name = f"{self.name}/{next_number}.parquet" if index else name
+                next_number += bool(index)
+                self.write_shard(part_name, Shard(part, shard.column_types))
+                self._names.add(part_name)
+        self.index, self._written_entries = self._merge_index(), {}
 
     def read_shard(self, name: str) -> Shard:
         if (path := self._update.find_file(name)) and (ParquetReader(path).row_count):
@@ -164,12 +180,22 @@ class ShardSet:
         self._written_entries[name] = self._describe_shard(name, shard.rows, shard.zone)
 
     def write_index(self) -> None:
-        kept = self.index.remove(pl.col("name").is_in(list(self._written_entries)))
-        index = pl.concat([kept, *(entries for _, entries in sorted(self._written_entries.items()))])
+        index = self._merge_index()
         if not index.height:
             self._update.remove_file(self._index_name)
         elif not index.equals(self._stored_index):
             write_table(self._update.stage_file(self._index_name), index)
+
+    def _merge_index(self) -> pl.DataFrame:
+        kept = self.index.remove(pl.col("name").is_in(list(self._written_entries)))
+        return pl.concat([kept, *(entries for _, entries in sorted(self._written_entries.items()))])
+
+    def _get_number(self, name: str) -> int | None:
+        stem = name.removeprefix(f"{self.name}/").removesuffix(".parquet")
+        return int(stem) if stem.isdecimal() else None
+
+    def _find_last_number(self) -> int:
+        return max((self._get_number(name) or 0 for name in self._names), default=0)
 
     def _create_time_types(self) -> dict[str, pa.DataType]:
         return {self._time_column: pa.timestamp("us", self.zone)}
@@ -211,14 +237,7 @@ class ShardSet:
         return entry.join(rows.select(pl.col("subject_id").drop_nulls().unique().sort()), how="cross")
 
 
-def complete_event_rows(rows: pl.DataFrame, batch_number: int) -> pl.DataFrame:
-    """Give the `rows` of an `EventSource` the columns of an event file, with those of MEDS first."""
-    facts = (pl.col(name) if name in rows else pl.lit(None) for name in EVENT_FACTS)
-    rows = rows.with_columns(
-        fact.cast(data_type).alias(name)
-        for fact, (name, data_type) in zip(facts, EVENT_FACTS.items(), strict=True)
-    ).with_columns(batch=pl.lit(batch_number, pl.Int32))
-    if "time" not in rows:
-        rows = rows.with_columns(select_event_time())
-    names = ["subject_id", "time", "code", "numeric_value", "text_value", "unit", *EVENT_FACTS, *rows.columns]
-    return rows.select(list(dict.fromkeys(names)))
+def _select_shard_offset(start_row_count: int) -> pl.Expr:
+    """Number the shards that subjects with `row_count` fill. The first already has `start_row_count` rows."""
+    count = pl.col("row_count").cast(pl.Int64)
+    return (count.cum_sum() - count + start_row_count) // SHARD_ROW_COUNT
