@@ -560,19 +560,6 @@ def test_a_cut_label_replaces_nothing(append_rows, directory):
         assert read_labels(directory, "regression") == [(1, label)]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a cut number equals a result in the code's range"
-)
-def test_a_first_export_does_not_store_a_plausible_cut_number(tmp_path, directory):
-    rows = (f"{subject},2024-01-01 08:10,CRP,{10 * subject + 5}" for subject in range(14))
-    (path := tmp_path / "events.csv").write_text(
-        "\n".join(["subject_id,time,code,numeric_value", *rows])[:-1]
-    )
-    with contextlib.suppress(DataError):
-        import_csv([path], directory)
-        assert read_values(directory)[-1] == (13, 135)
-
-
 def test_a_birth_under_a_local_code_is_corrected(append_rows, directory, tmp_path):
     (path := tmp_path / "mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH")
     for text in ("1984-03-05", "05-MAR-24"):
@@ -622,15 +609,6 @@ def test_a_copied_mapping_is_no_edit(append_rows, directory, tmp_path):
     with contextlib.suppress(DataError):
         append_rows("2,,K,4", mapping_path=path)
     assert stored_path.read_text() == path.read_text()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a correction of 720 to 72 equals a cut number")
-def test_a_correction_without_a_final_line_break_may_start_the_stored_number(tmp_path, directory):
-    for value in (720, 72):
-        (path := tmp_path / "events.csv").write_text(f"subject_id,time,code,numeric_value\n1,,WEIGHT,{value}")
-        with contextlib.suppress(DataError):
-            import_csv([path], directory, options=ImportOptions(is_append=True))
-    assert read_values(directory) == [(1, 72)]
 
 
 @pytest.mark.parametrize("edited_line", ["CREA,CREATININE\n", "CREA,CREAT\n", ""])

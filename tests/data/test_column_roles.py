@@ -126,6 +126,7 @@ def test_an_unknown_status_gets_one_question(import_lines, read_events):
         ("error", ("4,0", "5,1"), "retracted"),
         ("org_name", (",", ",E. COLI"), "text_value"),
         ("remark", (",", ",Positive"), "text_value"),
+        ("shown_result", ("4,4", "9999999,<0.01"), "text_value"),
         ("value2", ("120,80", "130,85"), "second_value"),
         ("fluid", ("4,Blood", "40,Urine"), "modifier"),
         ("Material", ("4,Serum", "40,Urine"), "modifier"),
@@ -218,6 +219,32 @@ def test_a_result_id_tells_a_second_result_from_a_correction(
     for batch in [paths] if is_one_import else [[path] for path in paths]:
         import_csv(batch, tmp_path / "meds", options=ImportOptions(is_append=True))
     assert read_events("subject_id", "numeric_value") == [(1, 4), (1, 5), (2, 3)]
+
+
+def test_result_ids_that_each_export_numbers_anew_are_refused(import_lines, read_events):
+    def list_rows(day, step):
+        return [
+            f"{subject},2024-06-{day} 06:20,K,4,{index}" for index, subject in enumerate(range(31)[::step])
+        ]
+
+    import_lines(f"{HEADER},result_id", *list_rows(12, 1))
+    with pytest.raises(DataError, match=r"line 2 has the result_id '0'.* --rename result_id="):
+        import_lines(f"{HEADER},result_id", *list_rows(13, -1))
+    import_lines(f"{HEADER},result_id", *list_rows(13, -1), renames={"result_id": ""})
+    assert len(read_events("time")) == 62
+
+
+def test_result_ids_that_each_subject_numbers_by_itself_are_keys(import_lines, read_events):
+    for day, get_id in ((12, lambda subject: subject % 3), (13, lambda subject: subject % 3 + 1)):
+        rows = (f"{subject},2024-06-{day} 06:20,K,4,{get_id(subject)}" for subject in range(60))
+        import_lines(f"{HEADER},result_id", *rows)
+    assert len(read_events("time")) == 120
+
+
+def test_a_missed_export_with_result_times_undoes_no_correction(import_lines, read_events):
+    import_lines(f"{HEADER},storetime", f"{ROW},4,2024-06-14 09:10")
+    import_lines(f"{HEADER},storetime", f"{ROW},40,2024-06-12 07:10", f"2,{TIME},K,5,2024-06-12 07:10")
+    assert read_events("subject_id", "numeric_value") == [(1, 4), (2, 5)]
 
 
 def test_a_later_export_with_further_columns_completes_the_stored_rows(import_lines, read_events):

@@ -50,9 +50,8 @@ def remove_subjects(
         clear_cache(state.cache_directory)
     else:
         print_warning(
-            f"{state_directory} is no site's state directory. A site that reads {directory} keeps the "
-            "patient's features until it next loads the data; to erase them now, delete `cache` in its state "
-            "directory"
+            f"a site that reads {directory} keeps the patient's features until it next loads the data. To "
+            "erase them now, delete `cache` in its state directory, which --state-directory would have done"
         )
     if as_json:
         print_json(summary)

@@ -12,18 +12,22 @@ import polars as pl
 from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.result_ids import SERIES_KEY, check_result_ids, remove_superseded_rows
 from mtfed.data.rules.calendar import is_epoch
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
+from mtfed.data.store.facts import select_period_end, subtract_offset
 from mtfed.data.store.shards import Shard
-from mtfed.data.store.statuses import list_excluded_statuses
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
-_SERIES_KEY = ["subject_id", "code"]
 _TIME_COLUMNS = ["instant", "day", "period", "is_period", "is_dated"]
-_GROUP_KEY = [*_SERIES_KEY, *_TIME_COLUMNS, "modifier", "quantity", "result_id", "has_known_kind"]
+_GROUP_KEY = [*SERIES_KEY, *_TIME_COLUMNS, "modifier", "quantity", "result_id", "has_known_kind"]
 _DETAILS = ("value", "text_value", "unit_key", "status", "known_time", "modifier", "result_id")
 """A new row repeats an equal stored result if it states none of these differently."""
+_KNOWN_TIME = subtract_offset(pl.col("known_time"), pl.col("known_utc_offset_seconds"))
+_KNOWN_END_TIME = subtract_offset(
+    select_period_end(pl.col("known_time"), pl.col("known_time_kind")), pl.col("known_utc_offset_seconds")
+)
 _REPEAT, _SAME_DATE, _SAME_KEY = range(3)
 """The `level` of a link. With `_REPEAT`, a stored 00:00 and a new date match only if their results do."""
 
@@ -34,11 +38,12 @@ class EventMerger:
 
     def merge_rows(self, stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
         rows = correct_births(stored, rows, self._describer.mapping, self._history).drop("has_century")
-        rows = self._remove_superseded_rows(rows)
+        rows = remove_superseded_rows(rows, self._describer.rules.stated)
         if not any(shard.rows.height for shard in stored):
             return pl.Series(dtype=pl.get_index_type()), rows
         events = self._adopt_spellings(self._describer.describe_events(stored, rows))
-        events = events.join(events.filter("is_new").select(_SERIES_KEY), _SERIES_KEY, "semi")
+        check_result_ids(events, self._history)
+        events = events.join(events.filter("is_new").select(SERIES_KEY), SERIES_KEY, "semi")
         events = events.with_columns(has_known_kind=pl.col("batch").fill_null(0) > MIGRATED_BATCH_NUMBER)
         events = events.with_columns(group=pl.col("index").min().over("is_new", *_GROUP_KEY))
         old, new = events.filter(is_new=False), events.filter("is_new")
@@ -59,38 +64,12 @@ class EventMerger:
         active = active.vstack(new.filter(self._history.is_known(), ~pl.col("is_repeated")))
         pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
         self._check_dated_results(old, active, links)
+        moved = active.join(links.filter(is_moved=True).select(group="group_new"), "group", "semi")
+        self._history.record_remark("replaces a result of another time by its result_id", moved, "result_id")
         replaced = _select_replaced_rows(old, active, links, pairs)
         self._history.check_corrections(_list_corrections(replaced, active, links))
         added_indexes = new.filter(is_repeated=False)["index"].sort()
         return replaced["index"], rows[added_indexes]
-
-    def _remove_superseded_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
-        """Within a batch, a later file corrects a `result_id`, and a retraction removes its result."""
-        result_id = pl.col("result_id")
-        if rows["result_id"].count() and rows["source_index"].n_unique() > 1:
-            has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
-            last_index = pl.col("source_index").filter(has_content).max().over(*_SERIES_KEY, result_id)
-            rows = rows.remove(result_id.is_not_null() & (pl.col("source_index") < last_index))
-        excluded = list_excluded_statuses(rows["status"], self._describer.rules.stated)
-        if not excluded.len():
-            return rows
-        is_excluded = pl.col("status").is_in(excluded.implode()).fill_null(False)
-        has_value = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
-        facts = ("time", "numeric_value", "text_value", "modifier")
-        key = [
-            *map(pl.col, _SERIES_KEY),
-            result_id,
-            *(pl.when(result_id.is_null()).then(name) for name in facts),
-        ]
-        retractions = rows.filter(is_excluded, result_id.is_not_null() | has_value)
-        retractions = retractions.group_by(key).agg(retraction_time=pl.max("known_time"), is_retracted=True)
-        marks = rows.select(*key, "known_time", is_excluded=is_excluded).join(
-            retractions, retractions.columns[: len(key)], "left", nulls_equal=True, maintain_order="left"
-        )
-        is_later = (pl.col("known_time") > pl.col("retraction_time")).fill_null(False)
-        return rows.remove(
-            marks.select(pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later).to_series()
-        )
 
     def _adopt_spellings(self, events: pl.DataFrame) -> pl.DataFrame:
         """Compare a new row under the stored spelling of its code, unless both are in use at its time.
@@ -133,13 +112,14 @@ class EventMerger:
         ]
         tables = [
             left.filter(is_selected)
-            .join(right.filter(is_selected), [*_SERIES_KEY, *key], suffix="_new", nulls_equal=True)
+            .join(right.filter(is_selected), [*SERIES_KEY, *key], suffix="_new", nulls_equal=True)
             .filter(is_compatible)
             .select(
                 "group",
                 "group_new",
                 level=level,
                 have_one_time=pl.col("is_period") | ~pl.col("is_period_new"),
+                is_moved=False,
             )
             for key, is_selected, level in channels
             for left, right in ((old, new.remove(has_id)), (old.remove(has_id), new.filter(has_id)))
@@ -147,14 +127,20 @@ class EventMerger:
         have_one_time = pl.col("instant").eq_missing(pl.col("instant_new")) & pl.col("day").eq_missing(
             pl.col("day_new")
         )
-        by_id = old.join(new, [*_SERIES_KEY, "result_id"], suffix="_new")
+        by_id = old.join(new, [*SERIES_KEY, "result_id"], suffix="_new")
         tables.append(
-            by_id.select("group", "group_new", level=pl.lit(_SAME_KEY), have_one_time=have_one_time)
+            by_id.select(
+                "group",
+                "group_new",
+                level=pl.lit(_SAME_KEY),
+                have_one_time=have_one_time,
+                is_moved=~have_one_time,
+            )
         )
         return pl.concat(tables).drop_nulls("level").group_by("group", "group_new").max()
 
     def _select_skipped_rows(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
-        """Select the rows of a known file that would undo a correction, and placeholders beside a birth."""
+        """Select the rows that would undo a correction, and the placeholders beside a stored birth."""
         has_content = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()
         groups = links.join(old.filter(has_content), "group", "semi").select(group="group_new")
         candidates = new.filter(is_repeated=False).join(groups, "group", "semi")
@@ -164,7 +150,28 @@ class EventMerger:
         )
         births = candidates.filter("is_birth", ~pl.col("has_value") | is_epoch(pl.col("time")))
         self._history.record_remark("skipped: placeholder date beside a stored birth", births)
-        return pl.concat([outdated, births])
+        stored = (
+            old.filter(has_content, is_repeated=False)
+            .group_by("group")
+            .agg(stored_time=_KNOWN_TIME.max(), is_retracted=pl.col("is_excluded").any())
+        )
+        stored = (
+            links.filter(level=_SAME_KEY)
+            .join(stored, "group")
+            .select("stored_time", "is_retracted", group="group_new")
+        )
+        earlier = (
+            candidates.join(stored, "group")
+            .filter(
+                pl.col("stored_time") > _KNOWN_END_TIME,
+                ~pl.col("is_excluded"),
+                ~pl.col("is_equal") | pl.col("is_retracted"),
+                ~self._history.is_known(),
+            )
+            .unique("index")
+        )
+        self._history.record_remark("skipped: the stored result has a later known_time", earlier)
+        return pl.concat(rows.select("index") for rows in (outdated, births, earlier))
 
     def _check_dated_results(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> None:
         """Refuse a result that may correct a stored one of its date, or add to it."""

@@ -10,7 +10,8 @@ from mtfed.data.meds.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_la
 from mtfed.data.meds.parquet import read_table
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.unit_names import is_known_unit, is_volume_unit, normalize_unit
-from mtfed.data.sources.event_files import FLAG_OR_LITERS, LITER_PATTERN, UNIT_SCHEMA
+from mtfed.data.sources.event_files import UNIT_SCHEMA
+from mtfed.data.sources.event_parser import FLAG_OR_LITERS, LITER_PATTERN
 from mtfed.data.store.batch_writer import BatchWriter
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.vocabulary import normalize_code

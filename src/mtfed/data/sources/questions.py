@@ -147,8 +147,9 @@ class ColumnQuestions:
             is_result = cell.str.contains(_FINDING_CELL)
             if _is_result_name(key):
                 is_result = ~is_missing(cell) & ((cell != "0") | (not key.endswith("id")))
-            rows = frame.filter(is_missing(pl.col("value")), is_result)
-            self._ask_for_role(rows, index, roles.TEXT, "it has the result of a row without a value")
+            is_bound = cell.str.contains(r"^[<>≤≥]=?\s*[\d.]") & _is_result_name(key)
+            rows = frame.filter((is_missing(pl.col("value")) & is_result) | (is_bound & ~pl.col("is_bound")))
+            self._ask_for_role(rows, index, roles.TEXT, "it has the results that are no plain number")
             if _SECOND_VALUE_NAME.fullmatch(key):
                 rows = frame.filter(has_number, ~is_missing(cell))
                 self._ask_for_role(rows, index, roles.SECOND_VALUE, "it has a second number, as 80 in 120/80")

@@ -34,7 +34,8 @@ _ROW_PATTERNS = {
     r"|notgiven|(?:entered)?inerror|作废|删除)(?:flag|yn|ind|at|标志|标记)?",
 }
 _RESULT_PATTERNS = {
-    "unit": r"(?:value|result|lab|test|measurement|dose)?(?:units?|uom)|unitofmeasure|unitsourcevalue|单位",
+    "unit": r"(?:value|result|lab|test|measurement|dose|reference)?(?:units?|uom)"
+    r"|unitofmeasure|unitsourcevalue|单位",
     TEXT: r"valuetext|resulttext|textresult|valueasstring|valuestring|valuesourcevalue|labresulttext",
     COMPARATOR: r"(?:value|result|valuequantity)?(?:comparator|operator)",
     MODIFIER: r"(?:specimen|spec|sample)(?:type|source|material)(?:desc|description|name)?|specimen|fluid"
@@ -42,7 +43,7 @@ _RESULT_PATTERNS = {
     STATUS: rf"(?!{_OTHER_STATUS}).*(?:status(?:desc|description|name|code|text)?|状态)|eventtxt|maraction",
     END_TIME: END_TIME_PATTERN,
 }
-_SECOND_RESULT_PATTERN = r"value|result|resultvalue|结果"
+_SECOND_RESULT_PATTERN = r"(?:result|ord|obs)?value|result|结果"
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,58 @@
+"""Applying a batch's `result_id`s and retractions to its own rows, and checking that the IDs are keys."""
+
+import polars as pl
+
+from mtfed.data.importing.history import ImportHistory
+from mtfed.data.rules.records import StatedRules
+from mtfed.data.store.statuses import list_excluded_statuses
+from mtfed.protocol.errors import DataError
+
+SERIES_KEY = ["subject_id", "code"]
+
+_MINIMUM_REUSE_COUNT = 20
+"""Fewer results may have moved to the right patient."""
+
+
+def remove_superseded_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
+    """Within a batch, a later file corrects a `result_id`, and a retraction removes its result."""
+    result_id = pl.col("result_id")
+    if rows["result_id"].count() and rows["source_index"].n_unique() > 1:
+        has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
+        last_index = pl.col("source_index").filter(has_content).max().over(*SERIES_KEY, result_id)
+        rows = rows.remove(result_id.is_not_null() & (pl.col("source_index") < last_index))
+    excluded = list_excluded_statuses(rows["status"], stated)
+    if not excluded.len():
+        return rows
+    is_excluded = pl.col("status").is_in(excluded.implode()).fill_null(False)
+    has_value = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
+    facts = ("time", "numeric_value", "text_value", "modifier")
+    key = [
+        *map(pl.col, SERIES_KEY),
+        result_id,
+        *(pl.when(result_id.is_null()).then(name) for name in facts),
+    ]
+    retractions = rows.filter(is_excluded, result_id.is_not_null() | has_value)
+    retractions = retractions.group_by(key).agg(retraction_time=pl.max("known_time"), is_retracted=True)
+    marks = rows.select(*key, "known_time", is_excluded=is_excluded).join(
+        retractions, retractions.columns[: len(key)], "left", nulls_equal=True, maintain_order="left"
+    )
+    is_later = (pl.col("known_time") > pl.col("retraction_time")).fill_null(False)
+    return rows.remove(marks.select(pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later).to_series())
+
+
+def check_result_ids(events: pl.DataFrame, history: ImportHistory) -> None:
+    """Refuse identifiers that each export numbers anew. Most of their stored rows are other subjects'."""
+    key, is_new = ["code", "result_id"], pl.col("is_new")
+    rows = events.drop_nulls("result_id").select(*key, "subject_id", "source_index", "source_line", is_new)
+    old = rows.remove(is_new).group_by(key).agg(stored_ids=pl.col("subject_id").unique())
+    matches = rows.filter(is_new).join(old, key)
+    # An identifier that several subjects have is one that each subject numbers by itself.
+    stored_ids = pl.col("stored_ids")
+    others = matches.filter(stored_ids.list.len() == 1, stored_ids.list.first() != pl.col("subject_id"))
+    if others.height >= max(_MINIMUM_REUSE_COUNT, matches.height / 2):
+        row = others.sort("source_index", "source_line").head(1)
+        raise DataError(
+            f"{history.locate_row(row)} has the result_id {row['result_id'][0]!r}, which is stored "
+            f"for another subject, as are {others.height - 1} more. If each export numbers its rows "
+            "anew, they would replace unrelated results; pass --rename result_id= to ignore that column"
+        )
