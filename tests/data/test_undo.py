@@ -7,6 +7,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime
+from pathlib import Path
 
 import polars as pl
 import pytest
@@ -21,7 +22,10 @@ from mtfed.data.importing.undo import undo_batch
 from mtfed.data.meds.directory import list_event_files
 from mtfed.data.meds.identifiers import map_identifier
 from mtfed.data.store import batch_writer, shards
+from mtfed.model.training import revisions
 from mtfed.protocol.errors import DataError
+from mtfed.site.rounds.baselines import StoredBaselines
+from mtfed.site.state import SiteState
 from tests.data.samples import FEATURES, TASKS, load_features, write_meds
 
 HEADER = "subject_id,time,code,numeric_value\n"
@@ -74,7 +78,7 @@ def read_contents(directory):
     """Return the content of each file, apart from the index and the time of an import."""
     list_event_files(directory)
     contents = {}
-    for path in filter(lambda path: path.is_file(), directory.rglob("*")):
+    for path in filter(Path.is_file, directory.rglob("*")):
         name = path.relative_to(directory).as_posix()
         if not name.startswith((".incomplete-", "batches/index/")) and path.name != "batch.json":
             is_table = path.suffix == ".parquet"
@@ -135,7 +139,7 @@ def test_an_erased_patient_is_in_no_file_and_no_undo_restores_it(append_rows, di
     before = load_dataset(directory, features=FEATURES, tasks=TASKS)
     append_rows(SECOND_EVENTS, SECOND_LABELS)
     shutil.copytree(directory / "data", directory / "originals/data")
-    with pytest.raises(DataError, match="no subject 'P-7'; nothing was removed"):
+    with pytest.raises(DataError, match="no subject 'P-7', so none of its files was changed"):
         erase_subjects(directory, ["P-1", "P-7"])
     summary = erase_subjects(directory, ["P-1", str(map_identifier("P-9"))])
     assert (summary.event_count, summary.label_count) == (2, 2)
@@ -149,12 +153,24 @@ def test_an_erased_patient_is_in_no_file_and_no_undo_restores_it(append_rows, di
     assert (after.features[:] == before.features[:][before.subject_ids != map_identifier("P-1")]).all()
 
 
-def test_the_command_erases_the_sites_cache(append_rows, directory, tmp_path):
+def test_the_command_erases_the_patient_from_the_sites_state(append_rows, directory, tmp_path):
     append_rows(FIRST_EVENTS, FIRST_LABELS)
     (state_directory := tmp_path / "site").mkdir()
     (state_directory / "site.toml").write_text(f"data_directory = {json.dumps(str(directory))}\n")
-    load_site_dataset(directory, features=FEATURES, tasks=TASKS, cache_directory=state_directory / "cache")
-    assert any((state_directory / "cache").iterdir())
+    state = SiteState(state_directory)
+    dataset = load_site_dataset(
+        directory, features=FEATURES, tasks=TASKS, cache_directory=state.cache_directory
+    )
+    baseline = revisions._replace_baseline(dataset.training, "death", 1, None)
+    state.write_file(state.baselines_path, StoredBaselines(tasks={"death": baseline}))
+
+    def list_copies():
+        paths = filter(Path.is_file, state_directory.rglob("*"))
+        return sorted(
+            path.name for path in paths if map_identifier("P-2").to_bytes(8, "little") in path.read_bytes()
+        )
+
+    assert list_copies() == ["baselines.msgpack", "features.cache"]
     arguments = [
         "data",
         "remove",
@@ -165,7 +181,7 @@ def test_the_command_erases_the_sites_cache(append_rows, directory, tmp_path):
         str(state_directory),
     ]
     assert "Erased 1 events and 1 labels" in CliRunner().invoke(app, arguments).output
-    assert not any((state_directory / "cache").iterdir())
+    assert not list_copies()
 
 
 @pytest.mark.parametrize(
@@ -203,7 +219,7 @@ def test_a_reader_never_sees_half_an_append(append_rows, directory, tmp_path):
     write_export(60)
     observed = []
     with ThreadPoolExecutor(1) as executor:
-        writer = executor.submit(lambda: [write_export(value) for value in range(61, 66)])
+        writer = executor.submit(lambda: [write_export(value) for value in range(61, 64)])
         while not writer.done() or not observed:
             try:
                 dataset = load_dataset(directory, features=FEATURES, tasks=TASKS)

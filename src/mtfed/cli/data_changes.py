@@ -38,20 +38,24 @@ def remove_subjects(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Erase a patient from every file of the directory, and from the site's cache. It cannot be undone."""
-    from mtfed.data.features.cache import clear_cache
-    from mtfed.data.importing.erasure import erase_subjects
+    """Erase a patient from every file of the directory, and from the site's state. It cannot be undone."""
+    from mtfed.data.importing.erasure import erase_subjects, resolve_identifiers
 
-    state = SiteState(state_directory)
-    if is_site := state.configuration_path.exists():
-        clear_cache(state.cache_directory)  # After a kill, a repeated command would find no such subject.
+    state, subject_ids = SiteState(state_directory), resolve_identifiers(directory, subject).values()
+
+    def erase_at_site() -> None:
+        if state.configuration_path.exists():
+            from mtfed.site.commands.erasure import erase_site_subjects
+
+            erase_site_subjects(state, subject_ids)
+
+    erase_at_site()  # Also if the directory no longer has the subject, as after a kill.
     summary = erase_subjects(directory, subject)
-    if is_site:
-        clear_cache(state.cache_directory)
-    else:
+    erase_at_site()  # A running site may have written its files meanwhile.
+    if not state.configuration_path.exists():
         print_warning(
-            f"a site that reads {directory} keeps the patient's features until it next loads the data. To "
-            "erase them now, delete `cache` in its state directory, which --state-directory would have done"
+            f"if a site reads {directory}, repeat this command with its --state-directory, so that the "
+            "patient is also erased from the site's own files"
         )
     if as_json:
         print_json(summary)

@@ -34,7 +34,7 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
     layout.list_event_files(directory)
     migrate_directory(directory)
     with stage_update(directory) as update:
-        subject_ids = _resolve_identifiers(directory, identifiers)
+        subject_ids = resolve_identifiers(directory, identifiers)
         found_ids, counts = set[int](), dict[str, int]()
         for path in _iterate_tables(directory):
             if (erased := _erase_rows(update, path, list(subject_ids.values()))).len():
@@ -44,7 +44,8 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
             identifier for identifier, subject_id in subject_ids.items() if subject_id not in found_ids
         ]:
             raise DataError(
-                f"{directory} has no subject {', '.join(map(repr, unknown))}; nothing was removed"
+                f"{directory} has no subject {', '.join(map(repr, unknown))}, so none of its files was "
+                "changed"
             )
     event_count, label_count = (
         sum(count for name, count in counts.items() if name.startswith(f"{parent}/"))
@@ -58,7 +59,8 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
     )
 
 
-def _resolve_identifiers(directory: Path, identifiers: Sequence[str]) -> dict[str, int]:
+def resolve_identifiers(directory: Path, identifiers: Sequence[str]) -> dict[str, int]:
+    """Return the `subject_id` of each of `identifiers`, whether or not `directory` has that subject."""
     originals = read_original_identifiers(directory)
     subject_ids = {}
     for identifier in map(str.strip, identifiers):

@@ -5,6 +5,7 @@ stay at the site.
 """
 
 import zlib
+from collections.abc import Collection
 
 import numpy as np
 from msgspec.structs import replace
@@ -38,6 +39,16 @@ def add_revision_flags(context: RoundContext) -> None:
     for task, statistics in context.statistics.items() if context.directive.checks_revisions else ():
         if baselines[task].is_revised or _is_revised(dataset, task, baselines[task]):
             statistics["validation"]["revised_subject_count"] = context.sampler.subject_counts[task]
+
+
+def anonymize_subjects(baseline: Baseline, subject_ids: Collection[int]) -> Baseline:
+    """Overwrite the entries of `subject_ids` with ones that still count as removed subjects."""
+    subjects = np.frombuffer(baseline.subjects, _SUBJECT_DTYPE).copy()
+    is_erased = np.isin(subjects["subject_id"], list(subject_ids))
+    mean_label = 0 if is_erased.all() else subjects["mean_label"][~is_erased].mean()
+    for index in np.flatnonzero(is_erased):
+        subjects[index] = (np.iinfo(np.int64).min + index, np.datetime64(0, "us"), mean_label, 1)
+    return replace(baseline, subjects=subjects.tobytes())
 
 
 def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Baseline | None) -> Baseline:
