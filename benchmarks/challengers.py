@@ -34,7 +34,8 @@ from mtfed.site.privacy_budget import PrivacyBudget
 EVENTS = ("pilot", "growth", "labels", "codes", "request")
 _MAXIMUM_ROUND_COUNT = 60
 _MAXIMUM_VALUE_COUNT = 400_000
-"""A configuration with more subjects times codes is skipped, to bound the time."""
+_MAXIMUM_SITE_COUNT = 10
+"""A configuration with more subjects times codes, or with more sites, is skipped to bound the time."""
 
 
 def create_earlier_rows(rows: Dataset, event: str) -> Dataset:
@@ -139,7 +140,10 @@ def main(
     known_seeds = {json.loads(line)["seed"] for line in results_path.read_text().splitlines()}
     configurations = map(draw_configuration, itertools.count(first_seed))
     seeds = (
-        item.seed for item in configurations if sum(item.site_sizes) * item.code_count < _MAXIMUM_VALUE_COUNT
+        item.seed
+        for item in configurations
+        if sum(item.site_sizes) * item.code_count < _MAXIMUM_VALUE_COUNT
+        and len(item.site_sizes) <= _MAXIMUM_SITE_COUNT
     )
     measure = functools.partial(measure_seed, epsilon=epsilon, compares_warm_start=compares_warm_start)
     with multiprocessing.get_context("spawn").Pool(process_count) as pool, results_path.open("a") as file:

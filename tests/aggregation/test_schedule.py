@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.state import read_state
+from mtfed.learning.triggers import get_retry_version
 from mtfed.model.training.validation import add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
@@ -359,12 +360,12 @@ def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(),
     return reasons
 
 
-@pytest.mark.parametrize("trained_round_count", [0, 1])
-def test_an_outdated_head_with_slow_sites_starts_no_endless_cycles(trained_round_count):
+@pytest.mark.parametrize(("trained_round_count", "cycle_count"), [(0, 1), (1, 5)])
+def test_an_outdated_head_with_slow_sites_starts_no_endless_cycles(trained_round_count, cycle_count):
     federation = ValidatingFederation()
     federation.run_rounds(2)
-    reasons = run_with_slow_sites(federation, 160, SITE_IDS[:3], trained_round_count=trained_round_count)
-    assert reasons == [CycleReason.RETURN]
+    reasons = run_with_slow_sites(federation, 280, SITE_IDS[:3], trained_round_count=trained_round_count)
+    assert reasons == [CycleReason.RETURN] * cycle_count
     assert federation.manifest.heads["rare"].state == "stale"
 
 
@@ -489,3 +490,21 @@ def test_a_month_of_ordinary_outages_starts_no_cycle():
             stale_count += federation.manifest.heads["rare"].is_stale
     assert reasons == [CycleReason.START]
     assert stale_count > 10
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_outdated_head_at_its_quorum_starts_a_cycle_or_has_a_retry_version(seed):
+    """In half of the seeds, the leader takes the absent sites for slow ones."""
+    federation, generator, is_down = ValidatingFederation(), np.random.default_rng(seed), False
+    is_due, due_count = False, 0
+    for _ in range(200):
+        is_down ^= generator.random() < 0.08
+        reasons = federation.run_rounds(
+            1, site_ids=SITE_IDS[3 * is_down :], slow_sites=SITE_IDS[: seed % 2 * 3]
+        )
+        assert reasons or not is_due
+        manifest, head = federation.manifest, federation.manifest.heads["rare"]
+        is_due = bool(head.is_outdated) and len(head.withheld_sites) >= head.quorum
+        is_due &= get_retry_version(read_state(manifest).cycle, manifest, "rare") is None
+        due_count += is_due
+    assert due_count

@@ -118,7 +118,12 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
             previous, base.version - base.is_migration, math.fsum(event_counts.values())
         )
         peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
-        return replace(state, cycle=replace(cycle, peak_rate=peak_rate, is_provisional=rate < full_rate / 2))
+        return replace(
+            state,
+            cycle=replace(
+                cycle, peak_rate=peak_rate, is_provisional=previous.is_provisional or rate < full_rate / 2
+            ),
+        )
     # A head without its quorum stays useful only under the encoder that it was trained with, or near that.
     if state.incomplete_count > _RESTART_RETRY_COUNT or any(
         state.missed_round_counts.get(task, 0) >= QUORUM_TIMEOUT_ROUND_COUNT for task in tasks

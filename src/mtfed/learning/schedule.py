@@ -87,6 +87,7 @@ def record_training_round(
         fitted_count = fitted_counts.get(task, count)
         fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
     offline_sites = {*cycle.offline_sites, *plan.offline_sites}
+    slow_sites = set(cycle.slow_sites if cycle.rate_sum else plan.members)
     # A comparison tests a challenger's heads, so missing just the last round does not count against them.
     is_compared = get_directive(plan).state.incumbent is not None
     return replace(
@@ -97,7 +98,7 @@ def record_training_round(
             if lag > _MAXIMUM_HEAD_LAG * cycle.peak_rate or not (is_compared or task in delivered_counts)
         ),
         offline_sites=tuple(sorted(offline_sites)),
-        slow_sites=tuple(sorted(set(plan.members).difference(offline_sites, *task_sites.values()))),
+        slow_sites=tuple(sorted(slow_sites.difference(offline_sites, *task_sites.values()))),
         rate_sum=rate_sum,
         trained_counts=trained_counts,
         fitted_counts=fitted_counts,

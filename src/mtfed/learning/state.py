@@ -97,7 +97,7 @@ class Cycle(Struct, frozen=True, kw_only=True):
     offline_sites: tuple[Name, ...] = ()
     """The members that were down in any of them."""
     slow_sites: tuple[Name, ...] = ()
-    """The other members that missed the last one."""
+    """The other members that missed all of them."""
     outdated_tasks: tuple[Name, ...] = ()
     """See `HeadRecord.is_outdated`."""
 
