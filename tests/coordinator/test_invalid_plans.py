@@ -20,12 +20,11 @@ from tests.site.federation import wait_until, write_dataset
 
 async def test_settings_that_give_an_invalid_plan_stall_the_rounds_until_they_are_corrected(tmp_path):
     write_dataset(tmp_path / "data", tasks=("mortality", "sepsis"), subject_count=100)
-    path = write_federation(tmp_path, last_version=30)
+    path = write_federation(tmp_path, last_version=13)
     async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
-        await cluster.add_sites(dict.fromkeys("ab", tmp_path / "data"))
-        await cluster.wait_for_version(30)
-        await cluster.admin.request_retraining()  # The low rate of a later cycle multiplies the noise.
-        await apply_settings(cluster, last_version=31, training=TrainingSettings(encoder_noise=1e30))
+        await cluster.add_sites(dict.fromkeys("abcde", tmp_path / "data"))  # Their rounds are masked.
+        await cluster.wait_for_version(13)  # The low rate at the end of a cycle multiplies the noise.
+        await apply_settings(cluster, last_version=14, training=TrainingSettings(encoder_noise=1e30))
 
         async def get_stalled_status():
             cluster.check_processes()
@@ -33,7 +32,7 @@ async def test_settings_that_give_an_invalid_plan_stall_the_rounds_until_they_ar
 
         assert "encoder_noise" in (await wait_until(get_stalled_status)).replicas[0].alerts[0]
         await apply_settings(cluster, training=TrainingSettings())
-        await cluster.wait_for_version(31)
+        await cluster.wait_for_version(14)
 
 
 async def test_the_lowest_downlink_rate_is_not_rounded_below_its_bound(start_cluster, small_cohort, tmp_path):

@@ -1,9 +1,10 @@
 """The leader's loop: open, seal, and commit or refuse. Each is one compare-and-swap on `ROUND_KEY`."""
 
 import asyncio
+import contextlib
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -165,32 +166,37 @@ class RoundDriver:
         key_holders = self._select_key_holders(previous.round_number + 1, label_counts) if is_masked else None
         if is_masked and key_holders is None:
             return
-        plan = plan_round(
-            definition=await history.get_definition(base.version),
-            epoch=view.federation.epoch,
-            round_number=previous.round_number + 1,
-            base=base,
-            settings=settings.settings,
-            label_counts=label_counts,
-            previous_quorums=quorums,
-            previous_refusal=refusal_reason,
-            tasks_below_minimum=previous.tasks_below_minimum,
-            key_holders=key_holders,
-            site_policies={
-                site_id: SitePolicy(
-                    site.noise_scope,
-                    site.masked_only_tasks,
-                    site.allows_reduced_encoder_noise,
-                    site.select_noisy_counts(),
-                    list_withheld_tasks(site.excluded_tasks),
-                )
-                for site_id, site in view.sites.items()
-            },
-            retraining_count=settings.retraining_count or 0,
-            forgetting_count=settings.forgetting_count,
-            offline_sites=self._monitor.table.list_offline_sites(label_counts, self._monitor.get_context()),
-        )
-        encoded_plan = _encode_plan(plan)
+        definition = await history.get_definition(base.version)
+        with _translate_plan_errors():
+            plan = plan_round(
+                definition=definition,
+                epoch=view.federation.epoch,
+                round_number=previous.round_number + 1,
+                base=base,
+                settings=settings.settings,
+                label_counts=label_counts,
+                previous_quorums=quorums,
+                previous_refusal=refusal_reason,
+                tasks_below_minimum=previous.tasks_below_minimum,
+                key_holders=key_holders,
+                site_policies={
+                    site_id: SitePolicy(
+                        site.noise_scope,
+                        site.masked_only_tasks,
+                        site.allows_reduced_encoder_noise,
+                        site.select_noisy_counts(),
+                        list_withheld_tasks(site.excluded_tasks),
+                    )
+                    for site_id, site in view.sites.items()
+                },
+                retraining_count=settings.retraining_count or 0,
+                forgetting_count=settings.forgetting_count,
+                offline_sites=self._monitor.table.list_offline_sites(
+                    label_counts, self._monitor.get_context()
+                ),
+            )
+            encoded_plan = encode(plan)
+            get_directive(decode(encoded_plan, RoundPlan))
         record = RoundRecord(
             round_number=plan.round_number,
             state=RoundState.OPEN,
@@ -305,11 +311,10 @@ class RoundDriver:
         return len(self._view.receipts) < plan.quorums.encoder and self._view.has_lower_quorum()
 
 
-def _encode_plan(plan: RoundPlan) -> bytes:
+@contextlib.contextmanager
+def _translate_plan_errors() -> Iterator[None]:
     """Only decoding checks a record's bounds, and no replica could read a plan that exceeds one."""
-    data = encode(plan)
     try:
-        get_directive(decode(data, RoundPlan))
+        yield
     except FormatError as error:
         raise _InvalidPlanError(f"the settings give a value that is out of range ({error})") from error
-    return data
