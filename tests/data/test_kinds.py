@@ -195,7 +195,7 @@ GLUCOSE = FeatureSpec(code="GLUCOSE", mean=100, std=20)
 def test_a_measurement_with_two_modifiers_is_refused_until_one_is_ignored(tmp_path):
     with pytest.raises(DataMismatchError, match=r"'Blood', 'Urine' in column specimen .* 'GLUCOSE//Urine'"):
         load_features(write_specimens(tmp_path, ["Serum", "Urine"]), [GLUCOSE])
-    assert load_features(state_rules(tmp_path, ignored_modifiers=("specimen",)), [GLUCOSE])[0, 0, LAST] == 1
+    assert load_features(state_rules(tmp_path, ignored_columns=("specimen",)), [GLUCOSE])[0, 0, LAST] == 1
 
 
 @pytest.mark.parametrize(
@@ -242,3 +242,20 @@ def test_powers_of_ten_and_products_are_units(first, second, is_equal):
 def test_a_derived_schema_names_each_specimen_but_blood(tmp_path):
     features = derive_features(write_specimens(tmp_path, ["Serum", "Urine"]))
     assert [(spec.code, spec.mean) for spec in features] == [("GLUCOSE", 100), ("GLUCOSE//Urine", 120)]
+
+
+@pytest.mark.parametrize(
+    ("column", "cells"),
+    [
+        ("storetime", [None, subtract_hours(-1)]),
+        ("result_date", [subtract_hours(24).date(), NOW.date()]),
+        ("result_status", ["final", "entered-in-error"]),
+    ],
+)
+def test_another_tools_result_time_and_status_apply_unless_they_are_ignored(tmp_path, column, cells):
+    events = create_events([(1, subtract_hours(25), "GLUCOSE", 120), (1, subtract_hours(1), "GLUCOSE", 140)])
+    write_meds(
+        tmp_path, events.with_columns(pl.Series(column, cells), marital_status=pl.lit("never married"))
+    )
+    assert load_features(tmp_path, [GLUCOSE])[0, 0, LAST] == 1
+    assert load_features(state_rules(tmp_path, ignored_columns=(column,)), [GLUCOSE])[0, 0, LAST] == 2

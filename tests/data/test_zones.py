@@ -109,3 +109,10 @@ def test_a_rule_keeps_a_daily_dose_at_midnight_utc_as_a_time(tmp_path):
     assert set(
         read_events(state_rules(directory, time_zone="Asia/Shanghai", time_codes=("X",)))["time"].dt.hour()
     ) == {0}
+
+
+@pytest.mark.parametrize("offset", ["-08:00", "+08:00"])
+def test_the_offsets_of_labels_place_events_that_have_only_dates(tmp_path, offset):
+    labels = [f"1,2024-01-05 {clock}{offset},1" for clock in ("00:30", "23:30")]
+    directory = import_rows(tmp_path, ["1,2024-01-04,X", "1,2024-01-05,Y"], labels)
+    assert load_features(directory, FEATURES)[:, :2].any(axis=2).tolist() == [[True, False]] * 2

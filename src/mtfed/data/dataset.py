@@ -58,7 +58,7 @@ def load_site_dataset(
     the file in which the site keeps the rules that it proposes for another tool's events.
     """
     directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
-    dataset = _load_by_stored_rules(
+    dataset = (_load_consistently if rules_path else _load_by_stored_rules)(
         directory,
         lambda: _load_through_cache(directory, features, tasks, cache_directory, rules_path, policy),
         policy,

@@ -118,7 +118,10 @@ def _stage_import(
     rules = replace(
         rules, columns=merge_header_rules(rules.columns, [file.header_rules for file in context.files])
     )
-    if event_changes.added_row_count:
+    if is_utc and zones.names == ("UTC",):  # The events may have only dates.
+        for rows in (rows for task in labels.tasks for rows in labels.iterate_labels(task)):
+            survey.observe_offsets(rows.select("utc_offset_seconds", time="prediction_time"))
+    if event_changes.added_row_count or survey.offsets:
         rules = rules.add_proposal(survey.create_proposal(rules, writer.number, mapping))
     label_columns = {task: sorted(entry.column_names) for task, entry in labels.tasks.items()}
     for batch in batches[-1:]:

@@ -6,7 +6,7 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.labels.codes import is_named_like_task, list_column_names, list_label_columns
+from mtfed.data.labels.codes import is_named_like_task, list_column_names
 from mtfed.data.meds import directory as layout
 from mtfed.data.preparation import propose_label_codes
 from mtfed.data.rules.mapping import CodeMapping
@@ -44,9 +44,7 @@ def stage_rules(
     """Stage the columns and the proposals of `rules`, and return the warnings. Call it after the last row."""
     directory, proposal_count = writer.update.directory, len(rules.proposed)
     tasks = {path.name for path in layout.list_task_directories(directory)}.union(label_columns)
-    names = list_column_names(
-        tasks, list_label_columns(rules) + [name for columns in label_columns.values() for name in columns]
-    )
+    names = list_column_names(tasks, [name for columns in label_columns.values() for name in columns])
     excluded_codes = {code for section in (rules.stated, *rules.proposed) for code in section.label_codes}
     if names and any(is_named_like_task(code, mapping, names) for code in set(codes) - excluded_codes):
         preview_directory = _link_updated_files(writer.update)

@@ -120,7 +120,7 @@ def inspect_modifiers(profile: Profile, reader: MedsReader) -> Iterator[Finding]
             yield Finding(
                 f"the values of code {code!r} with {format_codes(modifiers)} in column {columns} would be "
                 f"pooled with its others; map or discard each, such as {f'{code}//{modifiers[-1]}'!r}, in "
-                f"{MAPPING_FILE}, or list the column under ignored_modifiers in {RULES_FILE}",
+                f"{MAPPING_FILE}, or list the column under ignored_columns in {RULES_FILE}",
                 "unmapped_codes" if len(modifiers) > 1 else None,
             )
 

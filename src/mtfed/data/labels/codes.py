@@ -11,7 +11,6 @@ from mtfed.data.meds.reader import MedsReader
 from mtfed.data.rules.calendar import END_OF_DAY
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.normalization import STORED_SCHEMA
-from mtfed.data.rules.records import DataRules
 from mtfed.data.rules.result_words import is_result_word
 from mtfed.data.rules.times import IS_PERIOD, convert_local_times, find_midnight_days
 from mtfed.data.sources.csv.table import normalize_column_name
@@ -37,18 +36,12 @@ def list_column_names(tasks: Collection[str], columns: Iterable[str] = ()) -> se
     return set(map(normalize_column_name, [*tasks, "label", *columns])) if tasks else set()
 
 
-def list_label_columns(rules: DataRules) -> list[str]:
-    """List the columns of the imported label tables. The rules do not record which held the labels."""
-    return [column for header in rules.columns if header.table == "labels" for column in header.header]
-
-
 def find_label_repeats(
     reader: MedsReader, codes: Iterable[str], label_columns: Mapping[str, Sequence[str]] = {}
 ) -> dict[str, tuple[int, str]]:
     """Return the number of subjects and the task, for each of the local `codes` that repeats its labels."""
     tasks = layout.list_tasks(reader.directory, reader.policy)
-    columns = list_label_columns(reader.rules)
-    names = {task: list_column_names([task], [*columns, *label_columns.get(task, [])]) for task in tasks}
+    names = {task: list_column_names([task], label_columns.get(task, [])) for task in tasks}
     all_names = set[str]().union(*names.values())
     codes = [code for code in codes if tasks and is_named_like_task(code, reader.mapping, all_names)]
     if not (

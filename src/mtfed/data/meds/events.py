@@ -3,7 +3,7 @@
 import io
 import os
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -15,7 +15,9 @@ from mtfed.data.meds.directory import METADATA_FILE
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.rules.normalization import STORED_SCHEMA
 from mtfed.data.rules.zones import compute_offsets
-from mtfed.data.store.facts import DATE, TIME_TYPE, is_birth, select_period_end
+from mtfed.data.sources.csv.table import normalize_column_name
+from mtfed.data.sources.roles import KNOWN_TIME, STATUS, propose_role
+from mtfed.data.store.facts import DATE, INSTANT, TIME_TYPE, is_birth, select_period_end
 from mtfed.protocol.errors import DataError
 from mtfed.storage.files import translate_write_errors
 
@@ -78,13 +80,27 @@ def read_modifier_columns(directory: Path) -> list[str]:
 
 
 def iterate_file_events(
-    file: ParquetReader, zone_check: TimeZoneCheck, modifier_columns: Sequence[str] = ()
+    file: ParquetReader,
+    zone_check: TimeZoneCheck,
+    modifier_columns: Sequence[str],
+    ignored_columns: Collection[str],
 ) -> Iterator[pl.DataFrame]:
-    """Yield those columns of `STORED_SCHEMA` that `file` has, or that the type of its times implies."""
+    """Yield those columns of `STORED_SCHEMA` that `file` has, or that its other columns and types imply."""
     value_columns = _list_value_columns(file)
-    # Another tool's column may have the name of a fact, such as `status`, with another meaning.
+    # Another tool's column may have the name of a fact, such as `batch`, with another meaning.
     fact_columns = _FACT_COLUMNS if "time_kind" in file.column_types else _MEDS_COLUMNS
-    for batch in file.iterate_batches(_KEY_COLUMNS, [*value_columns, *fact_columns, *modifier_columns]):
+    roles = {
+        name: propose_role(normalize_column_name(name), {"code"})
+        for name in file.column_types.keys() - {*fact_columns, *modifier_columns, *ignored_columns}
+    }
+    status_columns = sorted(name for name, role in roles.items() if role == STATUS)
+    time_columns = [
+        name
+        for name, role in roles.items()
+        if KNOWN_TIME in (name, role) and _is_instant_type(file.column_types[name])
+    ]
+    optional_columns = [*value_columns, *fact_columns, *modifier_columns, *status_columns, *time_columns]
+    for batch in file.iterate_batches(_KEY_COLUMNS, optional_columns):
         values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
         with translate_errors(file.path):
             events = batch.select(
@@ -94,9 +110,12 @@ def iterate_file_events(
                 *(pl.col(name).cast(STORED_SCHEMA[name]) for name in fact_columns if name in batch),
                 numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
             )
-            if names := [name for name in modifier_columns if name in batch]:
-                parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
-                events = _fill_columns(events, modifier=pl.lit(batch.select(parts).to_series()))
+            for fact, columns in (("modifier", modifier_columns), ("status", status_columns)):
+                if names := [name for name in columns if name in batch]:
+                    parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
+                    events = _fill_columns(events, **{fact: pl.lit(batch.select(parts).to_series())})
+            if time_columns:
+                events = _add_known_times(events, file, zone_check, batch.select(time_columns))
             if batch["time"].dtype == pl.Date:
                 time, kind = pl.col("time"), pl.when(pl.col("time").is_not_null()).then(pl.lit(DATE))
                 events = _fill_columns(events, local_time=time, time_kind=kind).with_columns(
@@ -107,6 +126,21 @@ def iterate_file_events(
                 offsets = pl.when(is_foreign).then(compute_offsets(events["time"], zone))
                 events = _fill_columns(events, utc_offset_seconds=offsets)
         yield events.drop_nulls(["subject_id", "code"])
+
+
+def _is_instant_type(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
+
+
+def _add_known_times(
+    events: pl.DataFrame, file: ParquetReader, zone_check: TimeZoneCheck, times: pl.DataFrame
+) -> pl.DataFrame:
+    """Add the latest of another tool's result `times`, such as `storetime`. Among them, a DATE is 00:00."""
+    latest = pl.select(
+        pl.max_horizontal(zone_check.convert_times(file, column) for column in times)
+    ).to_series()
+    kind = DATE if all(column.dtype == pl.Date for column in times) else INSTANT
+    return _fill_columns(events, known_time=pl.lit(latest), known_time_kind=pl.lit(kind))
 
 
 def _fill_columns(events: pl.DataFrame, **values: pl.Expr) -> pl.DataFrame:
@@ -155,21 +189,24 @@ def _has_contiguous_subjects(files: Sequence[ParquetReader]) -> bool:
 
 def _merge_adjacent_batches(batches: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
     """Regroup `batches`, in which each subject's rows are adjacent, so that no subject spans two frames."""
-    pending: list[pl.DataFrame] = []
-    row_count = 0
-    for batch in filter(len, batches):
+    remainder = pl.DataFrame()
+    for batch in filter(len, _merge_small_batches(batches)):
+        frame = pl.concat([remainder, batch], how="diagonal")
+        length = frame.height - int((frame["subject_id"] == frame["subject_id"][-1]).sum())
+        if length:
+            yield frame[:length].rechunk()
+        remainder = frame[length:]
+    if remainder.height:
+        yield remainder
+
+
+def _merge_small_batches(batches: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    pending, row_count = [], 0
+    for batch in batches:
         pending.append(batch)
-        row_count += batch.height
-        last_count = int((batch["subject_id"] == batch["subject_id"][-1]).sum())
-        if row_count >= FRAME_ROW_COUNT and last_count < batch.height:
-            yield pl.concat([*pending[:-1], batch[:-last_count]], how="diagonal", rechunk=True)
-            pending, row_count = [batch[-last_count:]], last_count
-        elif (
-            row_count - batch.height >= FRAME_ROW_COUNT
-            and batch["subject_id"][0] != pending[-2]["subject_id"][-1]
-        ):
-            yield pl.concat(pending[:-1], how="diagonal", rechunk=True)
-            pending, row_count = [batch], batch.height
+        if (row_count := row_count + batch.height) >= FRAME_ROW_COUNT:
+            yield pl.concat(pending, how="diagonal", rechunk=True)
+            pending, row_count = [], 0
     if pending:
         yield pl.concat(pending, how="diagonal", rechunk=True)
 
@@ -183,7 +220,7 @@ def _shuffle_batches(
         yield from [pl.concat(tables, how="diagonal", rechunk=True)] if (tables := list(batches)) else []
         return
     with tempfile.TemporaryFile(dir=temporary_directory, buffering=0) as file:
-        for batch in batches:
+        for batch in _merge_small_batches(batches):
             for (index,), part in batch.group_by(pl.col("subject_id").hash() % len(buckets)):
                 content = part.write_ipc_stream(None, compression="lz4").getvalue()
                 buckets[index].append((file.tell(), len(content)))

@@ -32,6 +32,7 @@ from mtfed.data.rules.records import DataRules, Proposal
 from mtfed.data.rules.selection import read_directory_rules
 from mtfed.data.rules.times import summarize_subjects
 from mtfed.data.rules.zones import EXTREME_ZONES, HospitalZones
+from mtfed.data.store.batches import list_batch_numbers, read_batch_record
 from mtfed.data.store.facts import INSTANT, add_missing_columns, is_birth
 from mtfed.data.store.label_kinds import read_label_kinds
 from mtfed.protocol.errors import DataError
@@ -78,7 +79,8 @@ class MedsReader:
             rules = replace(rules, proposed=(Proposal(time_zones=zones or EXTREME_ZONES),))
         elif zones:
             rules = rules.add_proposal(Proposal(time_zones=zones))
-        if column_zones or any(_count_facts(file, "utc_offset_seconds") for file in files):
+        has_offsets = any(_count_facts(file, "utc_offset_seconds") for file in files)
+        if column_zones or has_offsets or _has_imported_offsets(self.directory):
             rules = replace(rules, stated=replace(rules.stated, times_in_utc=True))
         return rules
 
@@ -88,7 +90,7 @@ class MedsReader:
 
     @functools.cached_property
     def modifier_columns(self) -> list[str]:
-        ignored_names = self.rules.stated.ignored_modifiers
+        ignored_names = self.rules.stated.ignored_columns
         return [name for name in read_modifier_columns(self.directory) if name not in ignored_names]
 
     def count_events(self) -> int:
@@ -111,7 +113,9 @@ class MedsReader:
         batches = (
             batch
             for file in self.event_files
-            for batch in iterate_file_events(file, self._zone_check, self.modifier_columns)
+            for batch in iterate_file_events(
+                file, self._zone_check, self.modifier_columns, self.rules.stated.ignored_columns
+            )
         )
         return group_subjects(self.event_files, batches, self.temporary_directory)
 
@@ -245,6 +249,12 @@ class MedsReader:
                     split = name.replace_strict(layout.SPLITS_BY_NAME, default=None)
                     for batch in file.iterate_batches(["subject_id", column]):
                         yield batch.unique().select("subject_id", split=split).drop_nulls()
+
+
+def _has_imported_offsets(directory: Path) -> bool:
+    """An import refuses a mixture of times with and without an offset, so the last that had any decides."""
+    records = (read_batch_record(directory, number) for number in reversed(list_batch_numbers(directory)))
+    return next((record.has_offsets for record in records if record.has_offsets is not None), False)
 
 
 def _count_facts(file: ParquetReader, column: str) -> int:

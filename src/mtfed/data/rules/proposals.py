@@ -101,10 +101,12 @@ class Survey:
         kind = pl.when(calendar.is_placeholder_date(last_time)).then(pl.lit("placeholder")).otherwise(kind)
         self._subjects.add_table(subjects.drop_nulls("last_time").group_by(kind=kind).len("subject_count"))
         if events["utc_offset_seconds"].count():
-            instants = events.remove(times.IS_PERIOD | calendar.is_placeholder_date(_TIME))
-            self.offsets.update(
-                instants.select(_TIME.dt.date(), "utc_offset_seconds").drop_nulls().unique().rows()
-            )
+            self.observe_offsets(events.remove(times.IS_PERIOD))
+
+    def observe_offsets(self, instants: pl.DataFrame) -> None:
+        """`instants` has `time` and `utc_offset_seconds`."""
+        real = instants.remove(calendar.is_placeholder_date(_TIME))
+        self.offsets.update(real.select(_TIME.dt.date(), "utc_offset_seconds").drop_nulls().unique().rows())
 
     def create_proposal(self, rules: DataRules, batch: int, mapping: CodeMapping) -> Proposal:
         """A line is proposed once. Only a later batch may turn a static code into a timed one."""
@@ -177,7 +179,7 @@ class Survey:
         )
         # A time that is written in UTC shows nothing about a zone.
         local_offsets = sorted(pair for pair in self.offsets if pair[1])
-        if stated.time_zone or stated.standard_offset_seconds is not None or not self.offsets:
+        if stated.time_zone or stated.standard_offset_seconds is not None or not local_offsets:
             return ()
         if any(has_offsets(name, local_offsets) for name in names):
             return ()

@@ -88,8 +88,8 @@ class StatedRules(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
     """A result such as 4280 is a category, and not a number."""
     excluded_statuses: tuple[str, ...] = ()
     included_statuses: tuple[str, ...] = ()
-    ignored_modifiers: tuple[str, ...] = ()
-    """The columns of MEDS's `code_modifier_columns` that do not change a code."""
+    ignored_columns: tuple[str, ...] = ()
+    """The columns of another tool's events that are no modifier, result time or status."""
 
     def __post_init__(self) -> None:
         for first, second in _OPPOSITE_PAIRS:

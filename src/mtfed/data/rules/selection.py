@@ -117,7 +117,7 @@ def accept_proposals(rules: DataRules) -> DataRules:
 
 def _convert_proposal(proposal: Proposal) -> StatedRules:
     """Omit what is only the default. Stated, it would override the schema and exempt a code from checks."""
-    is_certain = len(proposal.time_zones) == 1 and proposal.time_zones != ("UTC",)
+    is_certain = len(proposal.time_zones) == 1
     codes = {name: getattr(proposal, name) for name in _CODE_FIELDS if name != "static_codes"}
     return StatedRules(
         time_zone=proposal.time_zones[0] if is_certain else None, times=proposal.times, **codes

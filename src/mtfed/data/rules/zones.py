@@ -116,11 +116,9 @@ def list_standard_zones(offset_seconds: int) -> tuple[str, ...]:
 def list_matching_zones(offsets: Sequence[tuple[date, int]]) -> tuple[str, ...]:
     """List one zone for each schedule that has the `offsets`, in seconds, on their dates in UTC.
 
-    Without offsets, that is UTC. If no zone has all of them, list the extreme offsets.
+    If no zone has all of them, list the extreme offsets.
     """
     seconds = {offset for _, offset in offsets}
-    if not seconds:
-        return ("UTC",)
     names = (name for name in _list_zone_names() if has_offsets(name, offsets))
     year = min(max(max(offsets)[0].year, _TIME_RANGE[0].year + 3), _TIME_RANGE[1].year - 5)
     fixed_names = tuple(map(format_offset, sorted({min(seconds), max(seconds)})))

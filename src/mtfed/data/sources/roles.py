@@ -70,7 +70,7 @@ class ColumnRoles:
         unit_keys = {key + suffix for key in value_keys for suffix in ("unit", "units", "uom")}
         roles = {}
         for key, name in names.items() if self.table == "events" else ():
-            role = proposed.get(name, "unit" if key in unit_keys else _propose_role(key, taken))
+            role = proposed.get(name, "unit" if key in unit_keys else propose_role(key, taken))
             if name in stated or role is None or normalize_column_name(role) == key:
                 continue
             if role in SHARED_ROLES or normalize_column_name(role) not in taken:
@@ -102,7 +102,7 @@ def _override_roles(
     return {name: role for name, role in roles.items() if role not in moved} | added
 
 
-def _propose_role(key: str, taken: set[str]) -> str | None:
+def propose_role(key: str, taken: set[str]) -> str | None:
     """`key` is a normalized column name, and `taken` has those of the table's roles and other columns."""
     patterns = _ROW_PATTERNS | (_RESULT_PATTERNS if "code" in taken else {})
     if {"code", "numericvalue"} <= taken and re.fullmatch(_SECOND_RESULT_PATTERN, key):
