@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from benchmarks.acceptance.configurations import create_cohort, draw_configuration
 from benchmarks.acceptance.measurement import measure_head
-from benchmarks.quality.cohort import Cohort
+from benchmarks.quality.cohort import Cohort, load_cohort
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.learning.state import format_state
@@ -41,12 +41,17 @@ _MAXIMUM_SITE_COUNT = 10
 def create_earlier_rows(rows: Dataset, event: str) -> Dataset:
     """Return a quarter or three quarters of `rows`, or all with a shuffled task or without two codes."""
     if event in ("pilot", "growth"):
-        return rows.select_rows(slice(rows.row_count * (1 if event == "pilot" else 3) // 4))
+        subject_indexes = np.unique(rows.subject_ids, return_inverse=True)[1]
+        return rows.select_rows(subject_indexes % 4 < (1 if event == "pilot" else 3))
     if event == "labels":
         task = min(rows.labels)
-        return dataclasses.replace(rows, labels={**rows.labels, task: np.roll(rows.labels[task], 1)})
-    features = np.array(rows.features)
-    features[:, : 2 * (event == "codes")] = 0
+        labels = rows.labels[task].copy()
+        labels[~np.isnan(labels)] = np.random.default_rng(0).permutation(labels[~np.isnan(labels)])
+        return dataclasses.replace(rows, labels={**rows.labels, task: labels})
+    if event == "request":
+        return rows
+    features = rows.features[np.arange(rows.row_count)]
+    features[:, :2] = 0
     return dataclasses.replace(rows, features=features)
 
 
@@ -69,9 +74,12 @@ def measure_skills(cohort: Cohort, model: Model) -> dict[str, float]:
     }
 
 
-def measure_seed(seed: int, *, epsilon: float | None, compares_warm_start: bool) -> dict[str, Any]:
+def measure_seed(
+    seed: int, *, directory: Path | None, epsilon: float | None, compares_warm_start: bool
+) -> dict[str, Any]:
     torch.set_num_threads(1)
-    cohort, event = create_cohort(draw_configuration(seed)), EVENTS[seed % len(EVENTS)]
+    cohort = load_cohort(directory, seed=seed) if directory else create_cohort(draw_configuration(seed))
+    event = EVENTS[seed % len(EVENTS)]
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=epsilon, round_count=70) if epsilon else None)
     earlier_sites = {
         site_id: SiteDataset(*(create_earlier_rows(rows, event) for rows in (site.training, site.validation)))
@@ -134,6 +142,7 @@ def main(
     seed_count: int = 40,
     epsilon: Annotated[float | None, typer.Option(help="Give every site this privacy budget.")] = None,
     compares_warm_start: Annotated[bool, typer.Option("--warm", help="Also continue the incumbent.")] = False,
+    cohort_directory: Annotated[Path | None, typer.Option(help="Use it for every seed.")] = None,
     process_count: int = 4,
 ) -> None:
     results_path.touch()
@@ -145,7 +154,11 @@ def main(
         if sum(item.site_sizes) * item.code_count < _MAXIMUM_VALUE_COUNT
         and len(item.site_sizes) <= _MAXIMUM_SITE_COUNT
     )
-    measure = functools.partial(measure_seed, epsilon=epsilon, compares_warm_start=compares_warm_start)
+    if cohort_directory:
+        seeds = (seed for seed in itertools.count(first_seed))
+    measure = functools.partial(
+        measure_seed, directory=cohort_directory, epsilon=epsilon, compares_warm_start=compares_warm_start
+    )
     with multiprocessing.get_context("spawn").Pool(process_count) as pool, results_path.open("a") as file:
         for result in pool.imap_unordered(
             measure, sorted(set(itertools.islice(seeds, seed_count)) - known_seeds)

@@ -23,8 +23,10 @@ QUORUM_TIMEOUT_ROUND_COUNT = 12
 
 _TASK_REASONS = (CycleReason.NEW_TASK, CycleReason.RETURN)
 """Such a cycle is not repeated at once if only the tasks that started it are incomplete."""
-_GAIN_DEVIATION = 0.05
-"""The prior standard deviation of a task's gain. It is also the prior mean if the task's data has changed."""
+_GAIN_PRIORS = {False: (0.0, 0.015), True: (0.03, 0.03)}
+"""The mean and the standard deviation of a task's gain, by whether its data has changed."""
+_OUTLIER_ERROR_COUNT = 3
+"""A gain that is more standard errors than this from the mean widens its own prior."""
 _NEW_HEAD_GAIN = 0.2
 """The gain of a task for which only the challenger has a head."""
 _TOLERATED_LOSS = 0.02
@@ -82,8 +84,10 @@ def prefers_challenger(
     """Return whether the posterior means of the tasks' gains add up to at least 0."""
     scores = [_NEW_HEAD_GAIN] * new_task_count
     for task, gain in gains.items():
-        prior_mean, ratio = _GAIN_DEVIATION * (task in changed_tasks), gain.standard_error / _GAIN_DEVIATION
-        mean = prior_mean + (gain.value - prior_mean) / (1 + ratio * ratio)
+        prior_mean, deviation = _GAIN_PRIORS[task in changed_tasks]
+        offset, error_variance = gain.value - prior_mean, gain.standard_error * gain.standard_error
+        variance = deviation * deviation + max(offset * offset - _OUTLIER_ERROR_COUNT**2 * error_variance, 0)
+        mean = prior_mean + offset * variance / (variance + error_variance)
         scores.append(mean + (_LOSS_FACTOR - 1) * min(mean + _TOLERATED_LOSS, 0))
     return math.fsum(scores) >= 0
 
