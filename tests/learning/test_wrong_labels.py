@@ -77,6 +77,15 @@ def test_a_wrong_export_leaves_a_converged_model_unchanged(sites, tmp_path):
     assert federation.manifest.model_hash == model_hash
 
 
+def test_one_of_three_sites_keeps_withholding_although_only_two_vote(tmp_path):
+    sites = Cohort(1500, seed=1).split_sites(3)
+    sites["site-2"] = invert_task(sites["site-2"], "days")
+    federation = create_federation(tmp_path, sites, tasks={"days": TASKS["days"]})
+    run_rounds(federation, 5)
+    for _ in range(8):
+        assert federation.run_round().heads["days"].site_weights.keys() == {"site-0", "site-1"}
+
+
 def test_labels_that_a_majority_changes_become_the_reference(sites, tmp_path):
     federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]})
     run_rounds(federation, 2)

@@ -103,9 +103,15 @@ def count_label_votes(plan: RoundPlan, sums: RoundSums) -> dict[str, LabelRefere
     for task, check in directive.label_checks.items():
         if check.collects_votes and task in sums.tasks:
             odds_votes, ratio_votes = np.split(sums.tasks[task][VOTE_FIELD], 2)
+            odds, ratio = (
+                LOG_ODDS_SCALE.estimate_median(odds_votes),
+                LOG_ODDS_RATIO_SCALE.estimate_median(ratio_votes),
+            )
+            # Too few votes must not end a withholding, which can itself leave too few.
+            previous = check.reference or LabelReference(head_version=0)
             references[task] = LabelReference(
                 head_version=check.head_version,
-                log_odds=LOG_ODDS_SCALE.estimate_median(odds_votes),
-                log_odds_ratio=LOG_ODDS_RATIO_SCALE.estimate_median(ratio_votes),
+                log_odds=previous.log_odds if odds is None else odds,
+                log_odds_ratio=previous.log_odds_ratio if ratio is None else ratio,
             )
     return references

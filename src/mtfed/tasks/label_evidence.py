@@ -89,13 +89,13 @@ class LabelEvidence:
     def describe_contradiction(self, reference: LabelReference, *, is_withheld: bool) -> str | None:
         """Return why the labels contradict `reference`. Labels that are withheld already need less proof."""
         ratio, median_ratio = self.log_odds_ratio, reference.log_odds_ratio or 0.0
-        if ratio and median_ratio >= _MINIMUM_MEDIAN:
+        if ratio and (median_ratio >= _MINIMUM_MEDIAN or is_withheld):
             if (ratio.value if is_withheld else ratio.upper) < 0:
                 return (
                     "its labels are low where the model's predictions are high: their odds ratio is about "
                     f"{math.exp(ratio.value):.2g} here, and {math.exp(median_ratio):.2g} at the median site"
                 )
-            if ratio.lower > 0:  # Any prevalence is then that of the site's case mix.
+            if ratio.lower > 0 and median_ratio >= _MINIMUM_MEDIAN:  # Its prevalence is that of its case mix.
                 return None
         odds, median = self.log_odds, reference.log_odds or 0.0
         if odds and abs(median) >= _MINIMUM_MEDIAN and odds.value * median < 0:
