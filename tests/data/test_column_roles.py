@@ -55,6 +55,8 @@ def read_events(tmp_path):
         ("storedate,storetime", "2024-06-13 00:00:00,2024-06-13 08:15:00", datetime(2024, 6, 13, 8, 15)),
         ("storedate,storetime", "2024-06-13 00:00:00,", datetime(2024, 6, 13, **END_OF_DAY)),
         ("verified_at,result_time", "2024-06-12 09:10,2024-06-12 08:10", datetime(2024, 6, 12, 9, 10)),
+        ("result_time", "1:05 PM", TIME.replace(hour=13, minute=5)),
+        ("result_time", "01:05", datetime(2024, 6, 13, 1, 5)),
         ("endtime", "2024-06-12 18:20", TIME.replace(hour=18)),
         ("order_time,birth_date,exported_at", "2024-06-12 05:50,1960-02-03,2025-01-01 03:00", TIME),
         ("measurement_date,specimen_id,note", "2024-06-12,20240714,seen 2025", TIME),
@@ -100,6 +102,7 @@ def test_an_answer_does_not_apply_to_another_table(import_lines, read_events):
         ("event_txt", "Flushed", "Hold Dose"),
         ("statusdescription", "FinishedRunning", "Rewritten"),
         ("RESULT_STATUS", "", "CANCELED"),
+        ("status", "Not yet verified", "Not done"),
         ("is_deleted", "false", "true"),
         ("状态", "已审核", "作废"),
     ],
@@ -123,12 +126,16 @@ def test_an_unknown_status_gets_one_question(import_lines, read_events):
     ("column", "cells", "role"),
     [
         ("outcome", (",Given", ",Not Given"), "status"),
+        ("dose_given", ("4,yes", "5,no"), "status"),
+        ("mar_result", ("4,Given", "5,Patient Refused"), "status"),
+        ("cancel_flag", ("4,N", "5,Y"), "retracted"),
         ("error", ("4,0", "5,1"), "retracted"),
         ("org_name", (",", ",E. COLI"), "text_value"),
         ("remark", (",", ",Positive"), "text_value"),
         ("shown_result", ("4,4", "9999999,<0.01"), "text_value"),
         ("value2", ("120,80", "130,85"), "second_value"),
         ("fluid", ("4,Blood", "40,Urine"), "modifier"),
+        ("specimen_name", ("4,Blood Venous", "40,Urine Clean Catch"), "modifier"),
         ("Material", ("4,Serum", "40,Urine"), "modifier"),
     ],
 )
@@ -136,7 +143,7 @@ def test_a_column_that_may_change_a_result_gets_one_question(import_lines, colum
     lines = [f"{HEADER},{column}", f"{ROW},{cells[0]}", f"2,{TIME},K,{cells[1]}"]
     with pytest.raises(DataError, match=f"--rename '{column}={role}'"):
         import_lines(*lines)
-    import_lines(*lines, renames={column: role})
+    import_lines(*lines, renames={column: role}, statuses={"yes": True, "no": False})
     assert import_lines(*lines).event_changes.unchanged_row_count == 2
 
 
@@ -270,6 +277,7 @@ def test_parquet_tables_give_the_rows_of_their_csv_exports(tmp_path):
         "numeric_value": [Decimal("7.350"), None],
         "result_date": [date(2024, 6, 14), None],
         "tags": [[1], []],
+        "image": [b"\xff", None],
     }
     parquet.write_table(pa.table(events), tmp_path / "events.parquet")
     parquet.write_table(

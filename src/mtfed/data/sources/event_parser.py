@@ -34,7 +34,7 @@ class EventParser:
             context.rules.stated,
         )
         self._questions = ColumnQuestions(
-            table, layout, file.times, has_offsets=bool(context.options.time_unit)
+            table, layout, file.times, context.label_columns, has_offsets=bool(context.options.time_unit)
         )
         self._time_columns = {
             f"known{index}": entry
@@ -87,9 +87,7 @@ class EventParser:
         self._dummy_dates.observe_rows(frame)
         for prefix, (name, cell) in self._time_columns.items():
             advice = f". To ignore that column, pass {format_answer(name, '')}"
-            frame = self._file.times.parse_column(
-                frame.with_columns(cell.alias(prefix)), prefix, name=name, advice=advice
-            )
+            frame = self._file.times.parse_later_column(frame, prefix, cell, name=name, advice=advice)
         return frame
 
     def _move_birth_dates(self, frame: pl.DataFrame) -> pl.DataFrame:

@@ -32,6 +32,8 @@ class SourceContext:
     offsets: OffsetCheck = field(default_factory=OffsetCheck)
     files: list["SourceFile"] = field(default_factory=list)
     """In the order of their `source_index`."""
+    label_columns: set[str] = field(default_factory=set)
+    """The names of the columns that hold the labels of the files that have been read."""
     subject_ids: pl.DataFrame = field(default_factory=_IDENTIFIER_SCHEMA.to_frame)
     """The `subject_id` of each `identifier`. It is set after the last file has been read."""
 

@@ -100,6 +100,7 @@ class LabelFiles:
             entry.column_names.update(
                 names[index] for index in value_indexes for names in (table.header, table.column_names)
             )
+        self._context.label_columns.update(table.header[index] for index in value_indexes)
         return file.summary
 
     def iterate_labels(self, task: str) -> Iterator[pl.DataFrame]:

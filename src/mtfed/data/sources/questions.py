@@ -4,6 +4,7 @@ A question is an error that names the options that answer it. The import then st
 """
 
 import re
+from collections.abc import Collection
 from typing import NamedTuple
 
 import polars as pl
@@ -26,8 +27,12 @@ _BIRTH_NAME = re.compile(r"birth|^dob$|出生")
 _TIME_NAME = re.compile("date|time|dt|日期|时间")
 _SERIAL_NAME = re.compile(r"(?:id|seq|seqnum|sequence|code|line)$")
 _OFFSET_NAME = re.compile(r"offset|time|hours?$|minutes?$|days?$")
-_DISCHARGE_NAME = re.compile(r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|出院|离院")
-_RESULT_NAME = re.compile(r"value|result|finding|interpretation|^org(?:anism)?name|结果")
+_DISCHARGE_NAME = re.compile(
+    r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|^los(?:days|hours)?$|lengthofstay|出院|离院"
+)
+_RESULT_NAME = re.compile(
+    r"value|result|finding|interpretation|answer|^[nt]val|categorical|^org(?:anism)?name|结果"
+)
 _DESCRIPTION_NAME = re.compile(
     r"(?:(?<!concept)id|name(?<!orgname)(?<!organismname)|type|code|flag|by|status|date|time|units?|uom)$"
     r"|^(?:ref|normal|range|low|high|prev|prior|last)|(?<!as)conceptid|(?<!value)sourcevalue|^has"
@@ -35,18 +40,24 @@ _DESCRIPTION_NAME = re.compile(
 _SECOND_VALUE_NAME = re.compile(
     r"(?:numeric)?(?:value|result)(?:num)?2|value2num|second(?:value|result)|diastolic.*"
 )
-_VALIDITY_NAME = re.compile(r"(?:is)?(?:valid|given|administered|done|performed)(?:flag|yn|ind)?")
-_ERROR_NAME = re.compile(r"(?:is|has)?error(?:flag|yn|ind)?|cancelreason")
+_VALIDITY_NAME = re.compile(r"(?:valid|given|administered|taken|done|performed|active)(?:flag|yn|ind)?$")
+_RETRACTION_NAME = re.compile(
+    r"cancel|delet|void(?!ing)|retract|invalid|inactive|negat(?:ed|ion)|refus|not(?:given|done)"
+    r"|^(?:is|has|in)?error(?:flag|yn|ind)?$"
+)
+_NOTE_NAME = re.compile("note|comment|remark|race|ethnic|religion|language|备注")
+_SPECIMEN_NAME = re.compile(r"^(?:specimen|sample)(?:name|desc(?:ription)?|code|kind)?$")
 _UNIT_NAME = re.compile("unit(?!.*id$)|uom|einheit|unidad|单位")
 _WARD_NAME = re.compile("nurs|care|ward|icu|dep(?:t|art)|pflege|护理")
 _WARD_CELL = re.compile("(?![GU]/L)[A-Z]/[A-Z]")
 _FINDING_CELL = r"(?i)^(?:positive|negative|pos|neg|(?:not )?detected|(?:non-?)?reactive|阳性|阴性)$"
 _RETRACTION_CELL = (
-    r"(?i)^(?:not[-_ ](?:given|done|administered|performed)|(?:entered[-_ ])?in[-_ ]error|cancell?ed|deleted"
-    r"|voided|retracted|rewritten|rejected|(?:with)?held|hold dose|missed|refused|作废|已?取消|未执行)$"
+    r"(?i)^.{0,12}\b(?:not[-_ ](?:given|done|administered|performed)|in[-_ ]error|cancell?ed|deleted|voided"
+    r"|retracted|rewritten|rejected|(?:with)?held|hold dose|missed|refused)\b.{0,24}$"
+    r"|^(?:作废|已?取消|未执行)$"
 )
-_OTHER_SPECIMEN = r"(?i)^(?:urine|csf|cerebrospinal fluid|stool|ascites|pleural(?: fluid)?|尿液?|脑脊液)$"
-_BLOOD = r"(?i)^(?:(?:whole |venous |arterial |capillary )?blood|serum|plasma|ser/plas|全血|血清|血浆|血液?)$"
+_BLOOD = r"(?i)^(?:(?:\w+ )?(?:blood|serum|plasma)(?:[ ,]+\w+)?|ser/plas|bld|全血|血清|血浆|血液?)$"
+_SPECIMEN_CELL = rf"{_BLOOD}|^(?:urine?\b.{{0,20}}|ur|csf|stool|ascites|\w+ fluid|尿液?|脑脊液)$"
 
 
 def format_answer(column: str, role: str) -> str:
@@ -68,9 +79,19 @@ class _Question(NamedTuple):
 
 class ColumnQuestions:
     def __init__(
-        self, table: SourceTable, layout: EventLayout, times: TimeParser, *, has_offsets: bool
+        self,
+        table: SourceTable,
+        layout: EventLayout,
+        times: TimeParser,
+        label_columns: Collection[str],
+        *,
+        has_offsets: bool,
     ) -> None:
-        """`has_offsets` states that the times are numbers, such as minutes since admission."""
+        """`has_offsets` states that the times are numbers, such as minutes since admission.
+
+        A code among the import's `label_columns` needs no question: it is tested against the labels.
+        """
+        self._label_keys = set(map(normalize_column_name, label_columns))
         self._table, self._layout, self._times, self._has_offsets = table, layout, times, has_offsets
         self._questions: tuple[dict[int, _Question], ...] = ({}, {})
         """For each date order, by column."""
@@ -115,11 +136,11 @@ class ColumnQuestions:
     def _check_status(self, frame: pl.DataFrame, index: int) -> None:
         key, cell = self._get_key(index), select_cell(index)
         is_false, condition = cell.str.to_lowercase().is_in(FALSE_CELLS), "it states whether the row is valid"
-        if _ERROR_NAME.fullmatch(key):
+        if _RETRACTION_NAME.search(key):
             self._ask_for_role(frame.remove(is_missing(cell) | is_false), index, roles.RETRACTED, condition)
-        elif _VALIDITY_NAME.fullmatch(key):
+        elif _VALIDITY_NAME.search(key):
             self._ask_for_role(frame.filter(is_false), index, roles.STATUS, condition)
-        elif not _is_result_name(key):
+        elif not (_NOTE_NAME.search(key) or (_is_result_name(key) and not self._layout.value_indexes)):
             self._ask_for_role(
                 frame.filter(cell.str.contains(_RETRACTION_CELL)), index, roles.STATUS, condition
             )
@@ -129,7 +150,7 @@ class ColumnQuestions:
         if key.endswith(("status", "状态")):
             self._check_status(frame, index)
         has_end = self._layout.end_times or roles.KNOWN_TIME in self._table.rules.stated.values()
-        if _DISCHARGE_NAME.search(key) and not has_end:
+        if _DISCHARGE_NAME.search(key) and not has_end and key not in self._label_keys:
             condition = (
                 f"it is known at the row's time. If it is known later, the table needs an {roles.END_TIME}"
             )
@@ -162,10 +183,11 @@ class ColumnQuestions:
                 units = {text: normalize_unit(text) for text in texts if is_known_unit(text)}
                 unit = cell.replace_strict(units, default=None, return_dtype=pl.String)
                 self._check_variants(frame.filter(has_number), index, unit, "unit", "it has the units")
-            if frame.select(cell.str.contains(f"{_BLOOD}|{_OTHER_SPECIMEN}").any()).item():
-                self._check_specimens(
-                    frame.filter(has_number, cell.str.contains(f"{_BLOOD}|{_OTHER_SPECIMEN}")), index
-                )
+            is_specimen = cell.str.contains(_SPECIMEN_CELL) | (
+                ~cell.str.contains(r"\d") & bool(_SPECIMEN_NAME.search(key))
+            )
+            if (rows := frame.filter(has_number, is_specimen)).height:
+                self._check_specimens(rows, index)
         for index in self._table.find_columns(roles.MODIFIER):
             if self._table.header[index] in self._table.rules.proposed:
                 self._check_specimens(frame.filter(has_number), index)

@@ -133,6 +133,8 @@ class _ParquetSource(SourceTable):
         if name in self._reader.partition_values:
             return pl.lit(self._reader.partition_values[name], pl.String)
         column = batch[name]
+        if not is_required and pl.Series(column[:0]).dtype == pl.Binary:
+            return pl.lit("")
         if pa.types.is_timestamp(column.type):
             times = pl.Series(column.cast(pa.timestamp("us"), safe=False))
             return pl.lit(_format_times(times, self._reader.get_zone(name)))

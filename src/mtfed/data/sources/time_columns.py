@@ -28,6 +28,7 @@ _ISO_TIME = (
     r"(?<zone>Z|[-+][01]\d:[0-5]\d)?$"
 )
 _DATE_PATTERN = r"\d{4}[-/.年]|[-/.\s[:alpha:]]\d{4}\b|^\d{8}|[-/]\w+[-/]|^\d\d?\.\d\d?\.\d\d\s"
+_CLOCK_PATTERN = r"(?i)^\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m)?$"
 _DATE_NAME = re.compile(r".*(?:date|日期)")
 _SCHEMA = pl.Schema(
     {"0": TIME_TYPE, "1": TIME_TYPE, "offset": pl.Int32(), "kind": pl.String(), "has_century": pl.Boolean()}
@@ -104,6 +105,28 @@ class TimeParser:
             pl.col("text").alias(prefix), pl.col(_SCHEMA.names()).name.prefix(f"{prefix}_")
         )
         return frame.join(parsed, prefix, "left", maintain_order="left")
+
+    def parse_later_column(
+        self, frame: pl.DataFrame, prefix: str, cell: pl.Expr, *, name: str, advice: str
+    ) -> pl.DataFrame:
+        """Parse `cell` as `prefix`. A time of day without a date is the next from the row's `time`."""
+        is_clock = cell.str.contains(_CLOCK_PATTERN)
+        frame = frame.with_columns(pl.when(is_clock).then(pl.lit("")).otherwise(cell).alias(prefix))
+        frame = self.parse_column(frame, prefix, name=name, advice=advice)
+        if not frame.select(is_clock.any()).item():
+            return frame
+        frame = frame.with_columns(clock=pl.when(is_clock).then("2000-01-01 " + cell).otherwise(pl.lit("")))
+        frame = self.parse_column(frame, "clock", name=None)
+        times = {}
+        for index in (0, 1):
+            start_time = pl.col(f"time_{index}")
+            time = start_time.dt.truncate("1d") + (pl.col("clock_0") - datetime(2000, 1, 1))
+            times[str(index)] = pl.when(time < start_time).then(time + timedelta(days=1)).otherwise(time)
+        facts = times | {"offset": pl.col("time_offset"), "kind": pl.lit(INSTANT)}
+        return frame.with_columns(
+            pl.when(is_clock).then(fact).otherwise(f"{prefix}_{key}").alias(f"{prefix}_{key}")
+            for key, fact in facts.items()
+        ).drop("^clock.*$")
 
     def _observe_offsets(self, parsed: pl.DataFrame, name: str) -> None:
         has_offset = pl.col("offset").is_not_null()

@@ -14,6 +14,7 @@ _EXCLUDED_PATTERN = (
     r"|storniert|gelöscht|annulée?|anulad[oa]|cancelad[oa])\b|^delayed$"
     r"|作废|取消|撤销|删除|未执行|未给|拒绝|退[药检]"
 )
+_UNREVIEWED_PATTERN = r"\bnot (?:yet )?(?:reviewed|verified|validated|authori[sz]ed|signed|final(?:ized)?)\b"
 _INCLUDED_PATTERN = (
     r"\b(?:final(?:ized)?|preliminary|prelim|amended|corrected|appended|modified|edited|verified|validated"
     r"|valid|authorized|auth|approved|released|signed|resulted|reported|partial|pending|registered|ordered"
@@ -54,4 +55,9 @@ def _is_listed(names: Sequence[str]) -> pl.Expr:
 
 
 def _split_words(status: pl.Expr) -> pl.Expr:
-    return normalize_status(status).str.normalize("NFKC").str.replace_all(r"[\W_]+", " ")
+    return (
+        normalize_status(status)
+        .str.normalize("NFKC")
+        .str.replace_all(r"[\W_]+", " ")
+        .str.replace(_UNREVIEWED_PATTERN, "preliminary")
+    )
