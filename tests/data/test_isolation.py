@@ -213,14 +213,61 @@ def test_a_stated_rule_may_name_the_schemas_code_or_the_local_one(tmp_path, line
 
 
 def test_a_later_batch_gets_a_stricter_line_that_leaves_the_earlier_rows():
-    first = create_events([(1, None, "X", None)]).with_columns(batch=1)
-    second = create_events(LOST_TIMES[2:]).with_columns(batch=2)
-    rules = DataRules()
-    for batch, events in ((1, first), (2, second), (3, second)):
-        rules = propose_rules([events].__iter__, rules, batch=batch)
+    second = create_events(
+        [*LOST_TIMES[2:], *((subject, subtract_hours(9), "Y", None) for subject in SUBJECTS[2:])]
+    )
+    rules, rows = propose_batches(create_events([(1, None, "X", None)]), second, second)
     assert [(item.static_codes, item.timed_codes) for item in rules.proposed] == [
         (("X",), ()),
         ((), ("X", "Y")),
     ]
-    events = normalize_events(pl.concat([first, second]), ReadRules(rules, CodeMapping(), FEATURES))
+    events = normalize_events(rows, ReadRules(rules, CodeMapping(), FEATURES))
     assert events.filter(pl.col("time").is_null())["subject_id"].to_list() == [1]
+
+
+def propose_batches(*batches):
+    """Return the rules after each of `batches`, and all of their rows."""
+    rules = DataRules()
+    tables = [table.with_columns(batch=number) for number, table in enumerate(batches, 1)]
+    for number, table in enumerate(tables, 1):
+        rules = propose_rules([table].__iter__, rules, batch=number)
+    return rules, pl.concat(tables, how="diagonal")
+
+
+def test_an_export_from_midnight_to_midnight_has_no_dates():
+    rows = [
+        (subject, MIDNIGHT + timedelta(hours=hours), "X", None) for subject in SUBJECTS for hours in range(25)
+    ]
+    assert not propose_batches(create_events(rows))[0].proposed[0].date_codes
+
+
+def test_one_time_at_a_registration_leaves_a_code_static():
+    rules, _ = propose_batches(
+        *(
+            create_events(rows)
+            for rows in ([(1, None, "X", None)], [(2, None, "X", None), (3, NOW, "X", None)])
+        )
+    )
+    assert not any(item.timed_codes for item in rules.proposed)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ([(None, "no")], [(None, "no"), (37.5, None)]),
+        ([(None, "None")], [(None, "None"), (None, "present")]),
+    ],
+    ids=["measurement", "flag"],
+)
+def test_a_later_proposal_about_words_leaves_the_earlier_rows(first, second):
+    tables = [
+        create_events([(subject, NOW, "X", number) for number, _ in rows]).with_columns(
+            text_value=pl.Series([text for _, text in rows])
+        )
+        for subject, rows in ((1, first), (2, second))
+    ]
+    before, after = (
+        normalize_events(events, ReadRules(rules, CodeMapping(), FEATURES)).filter(code="X")["numeric_value"]
+        for rules, events in (propose_batches(tables[0]), propose_batches(*tables))
+    )
+    assert before[0] == after[0] != after[1]

@@ -13,7 +13,7 @@ from mtfed.data.inspection.values import inspect_values
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.meds.parquet import BATCH_ROW_COUNT
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.rules.calendar import is_midnight
+from mtfed.data.rules.calendar import EPOCH_YEARS, is_midnight
 from mtfed.data.rules.records import RULES_FILE
 from mtfed.protocol.errors import DataMismatchError, MissingRulesError
 
@@ -138,7 +138,9 @@ def _inspect_times(profile: Profile) -> Iterator[Finding]:
         if count := counts["placeholder_count"]:
             date = counts["minimum_placeholder_time"].date()
             message = f"code {code!r} has the placeholder date {date} in {count} {subjects}"
-            if count >= limit and is_checked:
+            # A later date, such as 2000-01-01, may be real in a few subjects.
+            is_certain = date.year <= max(EPOCH_YEARS) or count >= MINIMUM_DEFECT_COUNT
+            if count >= limit and is_checked and is_certain:
                 advice = "or set verified to `yes` to ignore those events"
                 yield Finding(f"{message}, {consequence}, {advice}", "implausible_time")
             else:

@@ -12,6 +12,7 @@ from mtfed.data.rules.codes import CONVERTED_PREFIX, CodeMatcher
 from mtfed.data.rules.mapping import CodeMapping, MappingRule
 from mtfed.data.rules.records import OPPOSITE_FIELDS, CodeRules, DataRules
 from mtfed.data.rules.result_words import (
+    ALL_WORDS,
     AMBIGUOUS_WORDS,
     NO_WORDS,
     Words,
@@ -62,9 +63,15 @@ class _Reading(NamedTuple):
     static_source: str | None
     """What decides about such an event: "stated", "schema" or "proposed"."""
     placeholder_time: datetime | None
+    placeholder_batch: int | None
     words: int
+    """The `Words` that have numbers."""
     foreign_words: int
-    """The `Words` that have numbers in imported rows, and in another tool's."""
+    """Those of them that may have numbers in another tool's rows."""
+    measured_batch: int | None
+    """The first batch in which no word has a number."""
+    none_batch: int | None
+    """The first batch in which `None` is 0."""
     misread_numbers: int
     """How many of 0 and 1 are an error as another tool's words, because the model may not expect them."""
     has_categories: bool
@@ -83,7 +90,9 @@ _COLUMN_TYPES = {
     **dict.fromkeys(_Reading._fields, pl.Boolean()),
     **dict.fromkeys(("mapped_code", "mapped_unit", "static_source"), pl.String()),
     **dict.fromkeys(("factor", "offset", "mean", "std", "minimum", "maximum"), pl.Float64()),
-    **dict.fromkeys(("date_batch", "timed_batch"), pl.Int64()),
+    **dict.fromkeys(
+        ("date_batch", "timed_batch", "placeholder_batch", "measured_batch", "none_batch"), pl.Int64()
+    ),
     **dict.fromkeys(("words", "foreign_words", "misread_numbers"), pl.UInt8()),
     "code_index": pl.UInt16(),
     "placeholder_time": TIME_TYPE,
@@ -112,10 +121,9 @@ class CodeTable:
                 self._stated.setdefault(normalize_spelling(code), set()).add(name)
         proposals = [(item.batch, item) for item in rules.proposed]
         self._proposed = {name: _index_codes(proposals, name) for name in _LIST_FIELDS}
-        sections = (*rules.proposed, rules.stated)
         self._placeholder_times = {
-            normalize_spelling(code): time
-            for item in sections
+            normalize_spelling(code): (time, batch)
+            for batch, item in (*proposals, (0, rules.stated))
             for code, time in item.placeholder_times.items()
         }
         parts = [spec.code.rpartition("//")[::2] for spec in features or () if "//" in spec.code]
@@ -203,6 +211,7 @@ class CodeTable:
         is_category = "category_codes" in stated or bool(spec and spec.kind == "category")
         is_midnight_time = has_literal_times or "time_codes" in stated
         date_batch = 0 if "date_codes" in stated else self._proposed["date_codes"].get(key)
+        placeholder = self._placeholder_times.get(key) or self._placeholder_times.get(target_key)
         return _Reading(
             target,
             CONVERTED_PREFIX + (unit or "") if rule.is_conversion else unit,
@@ -223,7 +232,8 @@ class CodeTable:
             not is_midnight_time and "date_codes" in stated,
             None if is_midnight_time else date_batch,
             *self._decide_static(key, stated, spec, has_literal_times),
-            self._placeholder_times.get(key, self._placeholder_times.get(target_key)),
+            placeholder[0] if placeholder else None,
+            placeholder[1] if placeholder else None,
             *self._decide_words(code, key, stated, rule, spec),
             has_categories=is_category or target_key in self._categorical or key in self._numeric,
             has_numeric_categories=is_category or not self._numeric.isdisjoint((key, target_key)),
@@ -266,25 +276,27 @@ class CodeTable:
 
     def _decide_words(
         self, code: str, key: str, stated: set[str], rule: MappingRule, spec: FeatureSpec | None
-    ) -> tuple[Words, Words, int]:
-        if self._matcher is None:
-            return (words := self._cohort_words.get(code, NO_WORDS)), words, 0
-        if spec is None:
-            return NO_WORDS, NO_WORDS, 0
+    ) -> tuple[Words, Words, int | None, int | None, int]:
+        if self._matcher is None or spec is None:
+            return self._cohort_words.get(code, NO_WORDS), ALL_WORDS, None, None, 0
         has_categories = spec.mean is None and normalize_spelling(spec.code) in self._categorical
         is_category = has_categories or is_sex_code(code) or bool(self._mapping.find_rule(f"{code}//F"))
-        is_measured = "measurement_codes" in stated or (
-            key in self._proposed["measurement_codes"] and "flag_codes" not in stated
+        words, is_certain = find_schema_words(spec, rule, is_category=is_category)
+        measured_batch, none_batch = (
+            0
+            if name in stated
+            else None
+            if OPPOSITE_FIELDS[name] in stated
+            else self._proposed[name].get(key)
+            for name in ("measurement_codes", "flag_codes")
         )
-        words = find_schema_words(spec, rule, is_category=is_category, is_measured=is_measured)
-        if words and ("flag_codes" in stated or key in self._proposed["flag_codes"]):
-            words |= Words.NONE | Words.PYTHON_NONE
+        batches = None if is_certain else measured_batch, none_batch if words else None
         if spec.kind or is_declared_flag(rule, spec):
-            return words, words, 0
+            return words, ALL_WORDS, *batches, 0
         # The first models counted another tool's word as an event without a number.
-        if rule.is_verified or not words or spec.unit or has_categories:
-            return words, NO_WORDS, 0
-        return words, NO_WORDS if is_category else words & AMBIGUOUS_WORDS, 1 if spec.mean is None else 2
+        if rule.is_verified or not words or spec.unit or has_categories or batches[0] == 0:
+            return words, NO_WORDS, *batches, 0
+        return words, NO_WORDS if is_category else AMBIGUOUS_WORDS, *batches, 1 if spec.mean is None else 2
 
 
 def _index_codes(sections: Iterable[tuple[int, CodeRules]], field: str) -> dict[str, int]:

@@ -137,7 +137,8 @@ def _select_defect(rules: DataRules, codes: CodeTable) -> pl.Expr:
     # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
     is_placeholder = _IS_PLACEHOLDER & ~(_IS_AT_EPOCH_BIRTH & codes.get("mean").is_null())
     is_placeholder &= rules.stated.times != "relative"
-    is_placeholder |= (times.select_start_time() == codes.get("placeholder_time")).fill_null(False)
+    is_listed = times.select_start_time() == codes.get("placeholder_time")
+    is_placeholder |= (is_listed & (codes.get("placeholder_batch") <= _BATCH)).fill_null(False)
     # A result time, which cannot precede the event, replaces a time that is unknown.
     return (
         pl.when(codes.get("has_literal_times") | _IS_EXACT | _HAS_RESULT_TIME)

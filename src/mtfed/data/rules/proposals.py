@@ -56,7 +56,7 @@ class Survey:
         self._rules, self.words = rules, WordSurvey()
         self._codes, self._slots = Totals(["code"]), Totals(["code", "slot"])
         self._years, self._old_times = Totals(["code", "year"]), Totals(["code", "year", "time"])
-        self._subjects = Totals(["kind"])
+        self._subjects, self._last_midnights = Totals(["kind"]), Totals(["code", "time"])
         self.offsets: set[tuple[date, int]] = set()
         """Each date in UTC with each offset that was written on it."""
         self.observe_events(STORED_SCHEMA.to_frame())
@@ -82,8 +82,16 @@ class Survey:
         rows = rows.with_columns(real_time=pl.when(is_real).then(_TIME))
         timed = rows.drop_nulls("real_time")
         instants = timed.remove(times.IS_PERIOD | pl.col("time_kind").eq_missing(EXACT))
-        queries = (_count_missing_times(rows), _count_clock_times(instants), *_count_old_times(timed))
-        all_totals = (self._codes, self._slots, self._years, self._old_times)
+        last_events = (
+            instants.filter(_TIME.max() == _TIME).group_by("code", "time").agg(event_count=pl.count("day"))
+        )
+        queries = (
+            _count_missing_times(rows),
+            _count_clock_times(instants),
+            last_events,
+            *_count_old_times(timed),
+        )
+        all_totals = (self._codes, self._slots, self._last_midnights, self._years, self._old_times)
         for totals, table in zip(all_totals, pl.collect_all(queries), strict=True):
             totals.add_table(table.cast({"code": pl.String}))
 
@@ -126,9 +134,13 @@ class Survey:
 
         counts = self.count_missing_times(mapping)
         is_timed = pl.col("untimed_count") == 0
-        lossy = select_new(
-            counts.filter("has_lost_times")["code"], "timed_codes", stated_fields=["static_codes"]
-        )
+        lossy = counts.filter("has_lost_times")
+        # A static code stays so, unless the batch has it during stays.
+        is_late = _has_stay_times(pl.col("late_count"), pl.col("untimed_count"))
+        lossy_codes = [
+            *select_new(lossy.filter(is_late)["code"], "timed_codes", stated_fields=["static_codes"]),
+            *select_new(lossy.remove(is_late)["code"], "timed_codes", "static_codes"),
+        ]
         timed, static = (
             select_new(counts.filter(condition)["code"], "timed_codes", "static_codes")
             for condition in (is_timed, ~is_timed & ~pl.col("has_lost_times"))
@@ -139,7 +151,7 @@ class Survey:
             time_zones=self._list_new_zones(rules),
             date_codes=select_new(self._list_date_codes(), "date_codes", stated_fields=["time_codes"]),
             static_codes=static,
-            timed_codes=tuple(sorted({*timed, *lossy})),
+            timed_codes=tuple(sorted({*timed, *lossy_codes})),
             flag_codes=select_new(self.words.list_none_codes(), "flag_codes", "measurement_codes"),
             measurement_codes=select_new(self.words.list_mixed_codes(), "flag_codes", "measurement_codes"),
             placeholder_times={code: outliers[code] for code in select_new(outliers, "placeholder_times")},
@@ -187,8 +199,15 @@ class Survey:
 
     def _list_date_codes(self) -> list[str]:
         slots, count, slot = self._slots.merge_tables(), pl.col("event_count"), pl.col("slot")
-        midnight_count = count.filter(slot == 0).sum()
-        if slots.select(count.sum() - midnight_count <= _STRAY_TIME_FRACTION * midnight_count).item():
+        # An export from 00:00 to 00:00 has that time once more than the others.
+        last = self._last_midnights.merge_tables().filter(_TIME.max() == _TIME)
+        slots = slots.join(last.select("code", last_count=count), "code", "left")
+        midnight_count = (
+            (count - pl.col("last_count").fill_null(0).clip(upper_bound=count // 2)).filter(slot == 0).sum()
+        )
+        if slots.select(
+            count.filter(slot.ne_missing(0)).sum() <= _STRAY_TIME_FRACTION * midnight_count
+        ).item():
             return []  # Calendar dates need no rule then, and relative times are whole days.
         # The events between the half hours count as spread over those minutes.
         rate = pl.when(slot.is_null()).then((count / _OTHER_MINUTE_COUNT).ceil()).when(slot > 0).then(count)

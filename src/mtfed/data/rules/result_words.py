@@ -51,6 +51,8 @@ NO_WORDS = Words(0)
 AMBIGUOUS_WORDS = Words.TRUE_LETTER | Words.FALSE_LETTER | Words.NONE
 UNAMBIGUOUS_WORDS = Words.PLAIN | Words.YES_NO_LETTER | Words.TRUE_LETTER
 FLAG_WORDS = UNAMBIGUOUS_WORDS | AMBIGUOUS_WORDS
+NONE_WORDS = Words.NONE | Words.PYTHON_NONE
+ALL_WORDS = FLAG_WORDS | NONE_WORDS
 _CLASSES = dict.fromkeys(RESULT_WORDS, Words.PLAIN) | {
     **dict.fromkeys("yn", Words.YES_NO_LETTER),
     "t": Words.TRUE_LETTER,
@@ -89,25 +91,22 @@ def is_declared_flag(rule: MappingRule, spec: FeatureSpec) -> bool:
     return spec.unit == BOOLEAN_UNIT or (rule.is_conversion and (rule.factor, rule.offset) == (1, 0))
 
 
-def find_schema_words(spec: FeatureSpec, rule: MappingRule, *, is_category: bool, is_measured: bool) -> Words:
-    """Return the words that have numbers under `spec`.
+def find_schema_words(spec: FeatureSpec, rule: MappingRule, *, is_category: bool) -> tuple[Words, bool]:
+    """Return the words that have numbers under `spec`, and whether that holds even beside measurements.
 
     Without a `kind`, the scaling decides. `is_category` then states that the code has letters that are
-    categories, such as a sex, and `is_measured` that a rule lists it in `measurement_codes`.
+    categories, such as a sex.
     """
     if spec.kind:
-        return FLAG_WORDS if spec.kind in ("flag", "occurrence") else NO_WORDS
+        return FLAG_WORDS if spec.kind in ("flag", "occurrence") else NO_WORDS, True
     words = Words.PLAIN if is_sex_code(spec.code) else UNAMBIGUOUS_WORDS if is_category else FLAG_WORDS
-    if spec.unit == BOOLEAN_UNIT:
-        return words
-    if spec.mean is not None and spec.std is not None and not rule.offset:
-        mean, std = spec.mean / rule.factor, spec.std / abs(rule.factor)
-        has_unit = is_known_unit(spec.unit or "")
-        if not 0 <= mean <= 1 or (has_unit and 0 < mean < 1 and std > _MAXIMUM_FLAG_STD):
-            return NO_WORDS
-        if not has_unit and abs(std - math.sqrt(mean * (1 - mean))) < _FLAG_STD_TOLERANCE:
-            return words
-    return NO_WORDS if is_measured else words
+    if spec.unit == BOOLEAN_UNIT or spec.mean is None or spec.std is None or rule.offset:
+        return words, spec.unit == BOOLEAN_UNIT
+    mean, std = spec.mean / rule.factor, spec.std / abs(rule.factor)
+    has_unit = is_known_unit(spec.unit or "")
+    if not 0 <= mean <= 1 or (has_unit and 0 < mean < 1 and std > _MAXIMUM_FLAG_STD):
+        return NO_WORDS, True
+    return words, not has_unit and abs(std - math.sqrt(mean * (1 - mean))) < _FLAG_STD_TOLERANCE
 
 
 def find_cohort_words(code: str, counts: Mapping[str, int]) -> Words:
@@ -120,5 +119,5 @@ def find_cohort_words(code: str, counts: Mapping[str, int]) -> Words:
     if "t" in counts and not is_sex:
         words |= Words.FALSE_LETTER
     if {RESULT_WORDS[word] for word in counts if word != "none" and _CLASSES.get(word, 0) & words} == {1}:
-        words |= Words.NONE | Words.PYTHON_NONE
+        words |= NONE_WORDS
     return words

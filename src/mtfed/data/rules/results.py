@@ -4,7 +4,7 @@ import polars as pl
 
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.rules.code_table import CodeTable
-from mtfed.data.rules.result_words import BOOLEAN_UNIT, Words
+from mtfed.data.rules.result_words import BOOLEAN_UNIT, NONE_WORDS, Words
 from mtfed.data.rules.text_results import SECOND_VALUE_SUFFIX, normalize_number_text, parse_texts
 from mtfed.data.scaling import FILLER_NUMBERS, LOWEST_POSITIVE_SENTINEL, SENTINEL_DISTANCE, SENTINELS
 from mtfed.protocol.errors import DataMismatchError
@@ -26,7 +26,10 @@ def read_results(events: pl.DataFrame, codes: CodeTable) -> pl.DataFrame:
     texts = events[indexes].join(parse_texts(events["text_value"]), "text_value", maintain_order="left")
     _refuse_misread_words(texts, codes)
     is_imported = _BATCH.is_not_null()
-    words = pl.when(is_imported).then(codes.get("words")).otherwise(codes.get("foreign_words"))
+    words, batch = codes.get("words"), _BATCH.fill_null(0)
+    words = pl.when(is_imported).then(words).otherwise(words & codes.get("foreign_words"))
+    words = pl.when(batch >= codes.get("none_batch")).then(words | int(NONE_WORDS)).otherwise(words)
+    words = pl.when(batch >= codes.get("measured_batch")).then(0).otherwise(words)
     is_dropped = is_imported & (
         (pl.col("is_score") & codes.get("drops_scores"))
         | (pl.col("is_flagged_word") & codes.get("drops_flagged_words"))

@@ -11,6 +11,7 @@ _MAXIMUM_FLAG_QUANTITY_COUNT = 3
 """A flag may have a few other integers, such as 9 for unknown."""
 _MINIMUM_MEASUREMENT_RATIO = 0.05
 """Of quantities to words."""
+_MAXIMUM_DIGIT = 9
 _BITS = pl.Series([1 << index for index in range(61)], dtype=pl.UInt64)
 
 
@@ -28,6 +29,7 @@ class WordSurvey:
             .filter(value.is_finite())
             .select(
                 "code",
+                value,
                 is_quantity=is_quantity,
                 is_fraction=value % 1 != 0,
                 bit=pl.when(is_quantity).then(bit).otherwise(0),
@@ -36,6 +38,7 @@ class WordSurvey:
         self._numbers.add_table(
             numbers.group_by("code")
             .agg(
+                maximum_value=value.max(),
                 quantity_count=pl.sum("is_quantity"),
                 fraction_count=pl.sum("is_fraction"),
                 quantity_bits=pl.col("bit").bitwise_or(),
@@ -63,7 +66,10 @@ class WordSurvey:
             pl.col("quantity_bits").bitwise_count_ones() > _MAXIMUM_FLAG_QUANTITY_COUNT
         )
         is_common = pl.col("quantity_count") >= _MINIMUM_MEASUREMENT_RATIO * pl.col("word_count")
-        is_varied |= pl.col("quantity_count") >= pl.col("word_count")
+        # A flag's integer for unknown is rarer than its words, and has one digit.
+        is_varied |= (pl.col("quantity_count") >= pl.col("word_count")) & (
+            pl.col("maximum_value") > _MAXIMUM_DIGIT
+        )
         words = self._words.merge_tables().group_by("code").agg(pl.sum("word_count"))
         return words.join(self._numbers.merge_tables(), "code").filter(is_varied, is_common)["code"].to_list()
 
