@@ -26,7 +26,7 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.storage.files import translate_write_errors
 
 if TYPE_CHECKING:
-    from mtfed.data.assembly import EventObserver
+    from mtfed.data.event_pass import EventObserver
     from mtfed.data.meds.reader import MedsReader
 
 __all__ = [

@@ -9,7 +9,7 @@ from mtfed.data.inspection.profiling import Profile
 from mtfed.data.labels.codes import CERTAIN_REPEAT_COUNT, find_label_repeats
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.meds.reader import MedsReader
-from mtfed.data.rules.code_table import BLOOD
+from mtfed.data.rules.code_readings import BLOOD
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.rules.zones import EXTREME_ZONES

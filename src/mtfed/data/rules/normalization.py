@@ -4,7 +4,8 @@ from collections.abc import Callable, Mapping, Sequence
 
 import polars as pl
 
-from mtfed.data.rules.code_table import BLOOD, CodeTable
+from mtfed.data.rules.code_readings import BLOOD, CodeResolver
+from mtfed.data.rules.code_table import CodeTable
 from mtfed.data.rules.event_times import read_times
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import DataRules
@@ -42,9 +43,13 @@ class ReadRules:
         cohort_words: Mapping[str, Words] = {},
         trusts_exact_times: bool = True,
     ) -> None:
-        """`trusts_exact_times` is false under a privacy budget, because a cohort decided that time kind."""
+        """Without `features`, every code is kept, and `cohort_words` has each local code's numbered words.
+
+        `trusts_exact_times` is false under a privacy budget, because a cohort decided that time kind.
+        """
         self.rules, self.trusts_exact_times = rules, trusts_exact_times
-        self.codes = CodeTable(rules, mapping, features, is_ignored=is_ignored, cohort_words=cohort_words)
+        resolver = CodeResolver(rules, mapping, features, is_ignored, cohort_words)
+        self.codes = CodeTable(resolver, keeps_all_codes=features is None)
 
 
 def normalize_events(

@@ -1,0 +1,152 @@
+"""The passes over the events of a directory, which give its features and the times of its last events."""
+
+import itertools
+from collections.abc import Callable, Mapping, Sequence
+from datetime import datetime, timedelta
+
+import polars as pl
+
+from mtfed.data.features.event_table import EventTable
+from mtfed.data.features.extraction import EventTableBuilder
+from mtfed.data.inspection.dataset import inspect_profile
+from mtfed.data.inspection.profiling import EventProfiler, Profile
+from mtfed.data.inspection.readings import (
+    inspect_label_codes,
+    inspect_missing_rules,
+    inspect_modifiers,
+)
+from mtfed.data.labels.codes import is_named_like_task, list_column_names
+from mtfed.data.labels.rows import (
+    ROW_KEY,
+    ROW_SCHEMA,
+    Timelines,
+)
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.parquet import translate_errors
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.rules.calendar import is_maximum_date
+from mtfed.data.rules.codes import CodeMatcher
+from mtfed.data.rules.normalization import NORMALIZED_COLUMNS, STORED_SCHEMA, ReadRules, annotate_events
+from mtfed.data.rules.proposals import Survey
+from mtfed.data.store.facts import TIME_TYPE, is_birth
+from mtfed.protocol.definition import FeatureSpec
+
+EventObserver = Callable[[pl.DataFrame], None]
+
+_OPEN_STAY_GAP = timedelta(days=5 * 365)
+
+
+def find_last_events(reader: MedsReader, features: Sequence[FeatureSpec]) -> pl.DataFrame:
+    """Return a row for each subject, at the time at which its last event with a real time is known."""
+    time, order, rules = pl.col("time"), pl.col("order"), _compile_rules(reader, features)
+    tables = [ROW_SCHEMA.to_frame()]
+    for batch in reader.iterate_stored_events():
+        events = annotate_events(batch, rules)
+        is_real = pl.col("defect").is_null() & ~is_maximum_date(time)
+        # An open stay may end on a date such as 2099-12-31, years after the subject's other events.
+        is_year_end = time.dt.offset_by("1d").dt.ordinal_day().is_in([1, 2]) & (time > datetime.now())
+        previous_time = (
+            pl.when(is_real, ~is_year_end, ~is_birth(pl.col("code"))).then(time).max().over("subject_id")
+        )
+        is_real &= ~(is_year_end & (time > previous_time + _OPEN_STAY_GAP)).fill_null(False)
+        # A 00:00 that only may be a date does not postpone the row beyond a later time of its day.
+        events = events.select(
+            "subject_id",
+            pl.when(is_real).then(time),
+            order=pl.when(is_real).then(pl.when("is_delayed").then("stored_time").otherwise(time)),
+        )
+        tables.append(
+            events.group_by("subject_id").agg(prediction_time=time.filter(order == order.max()).max())
+        )
+    # The features of a subject with only static events do not depend on the prediction time.
+    rows = pl.concat(tables).with_columns(pl.col("prediction_time").fill_null(pl.lit(0).cast(TIME_TYPE)))
+    return reader.mark_timed_rows(rows.sort(ROW_KEY))
+
+
+def _compile_rules(reader: MedsReader, features: Sequence[FeatureSpec]) -> ReadRules:
+    """A code is ignored if it is named like a task whose labels the policy forbids comparing with it."""
+    directory, policy, mapping = reader.directory, reader.policy, reader.mapping
+    tasks = layout.list_excluded_tasks(directory, policy)
+    names = list_column_names(
+        tasks + (layout.list_tasks(directory, policy) if policy.isolates_subjects else [])
+    )
+
+    def is_ignored(code: str) -> bool:
+        if not (names and is_named_like_task(code, mapping, names)) or mapping.merge_rules(code).is_verified:
+            return False
+        if matcher.find_index(mapping.get_mapped_code(code)) is not None:
+            reader.warnings.append(
+                f"the events of {code!r} are ignored: they are named like a task, and the policy "
+                "forbids testing whether they repeat its labels. If they do not, mark them as verified in "
+                f"{layout.MAPPING_FILE}"
+            )
+        return True
+
+    matcher = CodeMatcher(features)
+    for section in (reader.rules.stated, *reader.rules.proposed):
+        for code, task in section.label_codes.items():
+            if (
+                (rule := mapping.merge_rules(code)).code
+                and matcher.find_index(rule.code) is not None
+                and not rule.is_verified
+            ):
+                reader.warnings.append(
+                    f"code {code!r} repeats the labels of task {task}, so its events are ignored"
+                )
+    return ReadRules(
+        reader.rules,
+        mapping,
+        features,
+        is_ignored=is_ignored,
+        trusts_exact_times=not policy.isolates_subjects,
+    )
+
+
+def extract_events(
+    reader: MedsReader,
+    rows: pl.DataFrame,
+    labels: Mapping[str, pl.DataFrame],
+    timelines: Timelines,
+    features: Sequence[FeatureSpec],
+    *,
+    observe_events: EventObserver | None = None,
+    survey: Survey | None = None,
+) -> tuple[EventTable, Profile, tuple[str, ...]]:
+    """Read the events once. Return those of the subjects in `rows`, their profile and its warnings.
+
+    `labels` is as in `inspect_profile`. `survey` has already observed the events.
+    """
+    rules, profiler = _compile_rules(reader, features), EventProfiler(features, reader.mapping, rows)
+    is_surveying = survey is None and not reader.has_complete_rules()
+    survey = Survey(reader.rules) if is_surveying else survey
+    last_rows = rows.group_by("subject_id").agg(pl.max("prediction_time"))
+    is_feature = (
+        pl.col("code_index").is_not_null()
+        & pl.col("defect").is_null()
+        & pl.col("subject_id").is_in(last_rows["subject_id"].implode())
+    )
+    with (
+        translate_errors(reader.directory),
+        EventTableBuilder(features, reader.temporary_directory) as builder,
+    ):
+        for batch in itertools.chain(
+            reader.iterate_stored_events(), [] if reader.count_events() else [STORED_SCHEMA.to_frame()]
+        ):
+            profiler.add_events(events := annotate_events(batch, rules, last_rows))
+            builder.add_events(
+                timelines.assign_events(
+                    events.lazy().filter(is_feature).select(NORMALIZED_COLUMNS).drop("code", "unit").collect()
+                )
+            )
+            if observe_events:
+                observe_events(events)
+            if survey and is_surveying:
+                survey.observe_events(batch)
+        profile = profiler.build_profile()
+        other_findings = itertools.chain(
+            inspect_missing_rules(profile, reader, survey) if survey else (),
+            inspect_label_codes(profile, reader),
+            inspect_modifiers(profile, reader),
+        )
+        findings = inspect_profile(profile, reader.directory, labels, reader.policy, other_findings)
+        return builder.build_table(), profile, (*dict.fromkeys(reader.warnings), *findings)
