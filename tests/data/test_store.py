@@ -1,5 +1,6 @@
 """Writing batches, and the MEDS files that are derived from them."""
 
+import shutil
 from datetime import datetime, timedelta
 from types import SimpleNamespace
 
@@ -66,3 +67,13 @@ def test_the_first_batch_after_a_migration_splits_large_shards(tmp_path, monkeyp
         tables = [pl.read_parquet(path) for path in (tmp_path / name).iterdir()]
         assert sorted(table.height for table in tables) == [1, 5, 5, 5, 5, 5, 6]
         assert sum(table["subject_id"].n_unique() for table in tables) == 31
+
+
+def test_new_files_get_the_permissions_of_the_stored_ones(tmp_path):
+    add_batch(tmp_path, 1, [1])
+    shutil.rmtree(tmp_path / "batches")
+    (tmp_path / "data").chmod(0o750)
+    (tmp_path / "data/0.parquet").chmod(0o640)
+    add_batch(tmp_path, 1, list(range(12)))
+    assert [path.stat().st_mode & 0o777 for path in (tmp_path / "data").iterdir()] == [0o640] * 3
+    assert (tmp_path / "batches").stat().st_mode & 0o777 == 0o750

@@ -158,17 +158,28 @@ def _apply_update(directory: Path, *, is_interrupted: bool) -> None:
     if is_interrupted:
         names = [name for name in names if not _is_edited(directory / name, source_directory / name)]
     parents = {(directory / name).parent for name in names}
+    for top_directory in {directory / name.parts[0] for name in names if name.parent.parts}:
+        if not top_directory.exists():  # Batches and originals are as confidential as the events.
+            create_directory(top_directory)
+            _copy_access(directory / "data", top_directory)
+    siblings = {parent: next(filter(Path.is_file, parent.glob("[!.]*")), None) for parent in parents}
     for parent in parents:
         create_directory(parent)
     for name in sorted(names, key=lambda name: (_MOVE_ORDER.get(name.parts[0], 0), name)):
-        with contextlib.suppress(FileNotFoundError, PermissionError):  # The site's user must keep its access.
-            status = (directory / name).stat()
-            (source_directory / name).chmod(status.st_mode)
-            os.chown(source_directory / name, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
+        path = directory / name
+        if template := path if path.exists() else siblings[path.parent]:
+            _copy_access(template, source_directory / name)  # The site's user must keep its access.
         (source_directory / name).replace(directory / name)
     for parent in parents:
         synchronize_path(parent)
     remove_path(source_directory)
+
+
+def _copy_access(template: Path, path: Path) -> None:
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        status = template.stat()
+        path.chmod(status.st_mode)
+        os.chown(path, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
 
 
 def _remove_files(directory: Path, names: list[str]) -> None:
