@@ -1,6 +1,7 @@
 """Columns that change a row's meaning are used, or raise one question whose answer is stored."""
 
 import io
+import re
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
@@ -260,6 +261,24 @@ def test_a_later_export_with_further_columns_completes_the_stored_rows(import_li
     import_lines(f"{HEADER},result_id,status,storetime,fluid", *lines)
     import_lines(HEADER, f"2,{TIME},K,5", f"{ROW},4")
     assert read_events("subject_id", "time") == [(1, datetime(2024, 6, 12, 9, 10))]
+
+
+@pytest.mark.parametrize("time", [TIME, TIME.date()])
+def test_a_file_that_an_earlier_release_imported_completes_its_rows(
+    import_lines, read_events, tmp_path, time
+):
+    lines = [
+        f"{HEADER},status,storetime",
+        f"1,{time},K,4,final,2024-06-14 09:10",
+        f"2,{time},HEPARIN,,Not Given,",
+    ]
+    import_lines(*lines, f"3,{time},K,50,final,", renames={"status": "", "storetime": ""})
+    import_lines(HEADER, f"3,{time},K,5", dated_results="replace")
+    path = tmp_path / "meds/batches/000001/batch.json"
+    path.write_text(re.sub(r'"options_digest": "\w+"', '"options_digest": null', path.read_text()))
+    import_lines(*lines, f"3,{time},K,50,final,", renames={"status": "status", "storetime": "known_time"})
+    assert read_events("subject_id", "numeric_value") == [(1, 4), (3, 5)]
+    assert read_events("subject_id", "time")[0] == (1, datetime(2024, 6, 14, 9, 10))
 
 
 def test_a_dose_that_was_not_given_erases_no_other_of_its_date(import_lines, read_events):

@@ -55,13 +55,13 @@ class EventMerger:
         new = new.with_columns(
             is_repeated=_is_paired(pairs.filter("is_repeat"), "index_new"),
             is_equal=_is_paired(pairs, "index_new"),
+            is_consistent=_is_paired(pairs.filter("is_consistent"), "index_new"),
+            is_known=self._history.is_known(),
         )
         links = links.filter(pl.col("level") > _REPEAT)
         skipped = self._select_skipped_rows(old, new, links)
         new = new.join(skipped, "index", "anti")
-        # A known file's repeats do not state that the other stored results of their time are obsolete.
-        active = new.remove(self._history.is_known())
-        active = active.vstack(new.filter(self._history.is_known(), ~pl.col("is_repeated")))
+        active = new.remove("is_known", "is_repeated")
         pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
         self._check_dated_results(old, active, links)
         moved = active.join(links.filter(is_moved=True).select(group="group_new"), "group", "semi")
@@ -144,7 +144,7 @@ class EventMerger:
         has_content = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()
         groups = links.join(old.filter(has_content), "group", "semi").select(group="group_new")
         candidates = new.filter(is_repeated=False).join(groups, "group", "semi")
-        outdated = candidates.filter(self._history.is_known())
+        outdated = candidates.filter("is_known", is_consistent=False)
         self._history.record_remark(
             "skipped: a later import has corrected this row of a known file", outdated
         )
@@ -166,7 +166,7 @@ class EventMerger:
                 pl.col("stored_time") > _KNOWN_END_TIME,
                 ~pl.col("is_excluded"),
                 ~pl.col("is_equal") | pl.col("is_retracted"),
-                ~self._history.is_known(),
+                ~pl.col("is_known"),
             )
             .unique("index")
         )
@@ -194,7 +194,10 @@ def _is_paired(pairs: pl.DataFrame, column: str) -> pl.Expr:
 
 
 def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
-    """Return lists of `index` and `index_new` that have one result, and whether the new one `is_repeat`."""
+    """Return lists of `index` and `index_new` that have one result, and how their details compare.
+
+    The new row `is_repeat` if it adds none, and `is_consistent` if it changes none.
+    """
     # On one date, a dose that was given and one that was not are two events.
     outcome = pl.when("is_dated", ~pl.col("has_value"), "is_excluded").then(pl.lit("\0excluded"))
     columns = [
@@ -218,13 +221,21 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
         "index_new",
         "level",
         is_repeat=pl.all_horizontal("have_one_time", has_same_spelling, *is_implied),
+        is_consistent=pl.all_horizontal(
+            "have_one_time",
+            has_same_spelling,
+            *((pl.col(name) == pl.col(f"{name}_new")).fill_null(True) for name in _DETAILS),
+        ),
     )
 
 
 def _select_replaced_rows(
     old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame, pairs: pl.DataFrame
 ) -> pl.DataFrame:
-    """A row without a value, such as an order, replaces no value, unless its status retracts it."""
+    """A row without a value, such as an order, replaces no value, unless its status retracts it.
+
+    A known file only completes its own results, as with a column that an earlier release did not read.
+    """
 
     def is_linked(level: int, condition: pl.Expr) -> pl.Expr:
         groups = new.filter(condition).select(group_new="group")
@@ -235,9 +246,10 @@ def _select_replaced_rows(
     has_value, is_excluded = pl.col("has_value"), pl.col("is_excluded")
     return old.filter(
         ~pl.col("is_repeated"),
-        is_linked(_SAME_KEY, has_value | is_excluded)
+        is_linked(_SAME_KEY, (has_value | is_excluded) & ~pl.col("is_known"))
         | (~has_value & is_linked(_SAME_KEY, pl.lit(True)))
         | (~has_value & ~is_excluded & is_linked(_SAME_DATE, has_value))
+        | (~has_value & pl.col("status").is_null() & is_linked(_SAME_DATE, is_excluded))
         | _is_paired(pairs, "index"),
     )
 
