@@ -6,6 +6,8 @@ from datetime import UTC, date, datetime, time, timedelta
 from zoneinfo import ZoneInfo
 
 ZONE = ZoneInfo("America/New_York")
+ORIGIN = datetime(2024, 3, 8)
+"""Hour 0 of relative times."""
 MEAN, STD = 50.0, 20.0
 
 STATED_CODES = DATE_CODE, TIME_CODE, STATIC_CODE = ("ALBUMIN", "GLUCOSE", "HEIGHT")
@@ -24,9 +26,12 @@ class Result:
     value: int | None
     result_time: datetime | date | None = None
     result_id: str | None = None
+    status: str = "final"
 
     def __str__(self):
-        return f"{self.value} at {self.time}, reported at {self.result_time}, ID {self.result_id}"
+        return (
+            f"{self.status} {self.value} at {self.time}, reported at {self.result_time}, ID {self.result_id}"
+        )
 
     @property
     def key(self):
@@ -35,19 +40,28 @@ class Result:
 
 @dataclass(frozen=True)
 class Clock:
-    """How the exports write times: `local` without a zone, `offset` with the local offset, or `utc`."""
+    """How the exports write times: `local`, in `utc`, with the local `offset`, or as `relative` hours.
+
+    With `unstated_zone`, they have the local offset, but the rules lack the zone.
+    """
 
     style: str
 
+    def convert_time(self, local_time):
+        """Relative times have no dates."""
+        return self.get_start(local_time) if local_time and self.style == "relative" else local_time
+
     def to_instant(self, local_time):
-        if self.style == "local":
+        if self.style in ("local", "relative"):
             return local_time
         return local_time.replace(tzinfo=ZONE).astimezone(UTC).replace(tzinfo=None)
 
     def format_time(self, local_time):
+        if local_time and self.style == "relative":
+            return f"{(self.get_start(local_time) - ORIGIN) / timedelta(hours=1):.12g}"
         if self.style == "local" or not isinstance(local_time, datetime):
             return str(local_time or "")
-        return str(local_time.replace(tzinfo=ZONE).astimezone(ZONE if self.style == "offset" else UTC))
+        return str(local_time.replace(tzinfo=ZONE).astimezone(UTC if self.style == "utc" else ZONE))
 
     def get_start(self, local_time):
         is_date = not isinstance(local_time, datetime)
@@ -68,7 +82,7 @@ class Clock:
             self.get_end(local_time, is_midnight_date=is_midnight_date)
             for local_time, is_midnight_date in (
                 (result.time, result.code == DATE_CODE),
-                (result.result_time, True),
+                (result.result_time, self.style != "relative"),
             )
             if local_time is not None
         ]
@@ -84,8 +98,9 @@ class Store:
     """By subject and local prediction time."""
 
     def append(self, results, labels):
-        """A result replaces the one with its key, unless it is empty."""
+        """A result replaces the one with its key, unless it is empty. A cancelled one removes it."""
         stored = self.results | {result.key: result for result in results if result.value is not None}
+        stored = {key: result for key, result in stored.items() if result.status == "final"}
         return Store(stored, self.labels | labels)
 
     def remove_subject(self, subject):

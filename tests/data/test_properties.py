@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pytest
-from hypothesis import HealthCheck, Phase, settings
+from hypothesis import HealthCheck, Phase, seed, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import (
     RuleBasedStateMachine,
@@ -27,6 +27,7 @@ from hypothesis.stateful import (
 )
 
 from mtfed.data.dataset import load_dataset
+from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.erasure import erase_subjects
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
@@ -62,7 +63,7 @@ PREDICTION_TIMES = [
     *DATES,
     date(2024, 3, 11),
     date(2024, 11, 5),
-    *(time + timedelta(minutes=10) for time in TIMES),
+    *(time + timedelta(minutes=15) for time in TIMES),
     TIMES[7],
 ]
 
@@ -100,6 +101,7 @@ class DataDirectory:
                     item.value,
                     format_time(item.result_time),
                     item.result_id,
+                    item.status,
                     self._file_count,
                 )
                 for item in group
@@ -111,6 +113,7 @@ class DataDirectory:
                 "numeric_value",
                 "result_time",
                 "result_id",
+                "status",
                 "export_number",
             )
             paths.append(write_csv(self.path.with_suffix(f".{len(paths)}.csv"), header, rows))
@@ -127,12 +130,16 @@ class DataDirectory:
         for path in (*paths, label_path):
             os.utime(path, (path.stat().st_mtime - age_seconds,) * 2)
         is_append = self.path.exists()
-        options = ImportOptions(is_append=is_append, dated_results="replace")
+        options = ImportOptions(
+            is_append=is_append,
+            dated_results="replace",
+            time_unit="hours" if self._clock.style == "relative" else None,
+        )
         import_csv(
             paths, self.path, labels=[LabelSource(label_path, "score")] * bool(labels), options=options
         )
         if not is_append:
-            zone = f'time_zone = "{reference.ZONE}"\n' * (self._clock.style != "local")
+            zone = f'time_zone = "{reference.ZONE}"\n' * (self._clock.style in ("offset", "utc"))
             path = self.path / "metadata/rules.toml"
             path.write_text(path.read_text().replace("[stated]\n", RULES + zone))
 
@@ -148,9 +155,9 @@ class DataDirectory:
 
 
 class DataPathMachine(RuleBasedStateMachine):
-    def __init__(self):
+    def __init__(self, clock):
         super().__init__()
-        self.root = Path(tempfile.mkdtemp())
+        self.clock, self.root = clock, Path(tempfile.mkdtemp())
         self.batches, self.history = [], []
         """The rows of each import, and the model and the features after it."""
         self.label_count, self.removed_subjects = 0, set()
@@ -162,9 +169,8 @@ class DataPathMachine(RuleBasedStateMachine):
         self.label_count += len(keys)
         return {key: self.label_count - index + 0.5 for index, key in enumerate(keys)}
 
-    @initialize(style=st.sampled_from(["offset", "local", "utc"]), rows=st.lists(results, max_size=12))
-    def import_first_export(self, style, rows):
-        self.clock = Clock(style)
+    @initialize(rows=st.lists(results, min_size=12, max_size=24))
+    def import_first_export(self, rows):
         self.directory = DataDirectory(self.root / "meds", self.clock)
         pulses = [
             Result(subject, "PULSE", datetime(2024, 3, 8, 9, 17), 60) for subject in (*SUBJECTS, *CROWD)
@@ -190,12 +196,22 @@ class DataPathMachine(RuleBasedStateMachine):
         keys = data.draw(st.lists(st.sampled_from(list(store.labels)), max_size=3, unique=True))
         self.apply_batch(rows, self.create_labels(keys))
 
+    @rule(data=st.data())
+    def cancel_result(self, data):
+        stored = data.draw(st.sampled_from(list(self.history[-1][0].results.values())))
+        self.apply_batch([replace(stored, status="cancelled")] * (stored.code != "PULSE"), {})
+
     @rule(code=st.sampled_from(UNSTATED_CODES), time=event_times)
     def append_other_subjects(self, code, time):
         self.apply_batch([Result(subject, code, time, 20 + subject % 50) for subject in CROWD], {})
 
     def apply_batch(self, rows, labels):
         previous, previous_features = self.history[-1] if self.history else (Store({}, {}), {})
+        convert_time = self.clock.convert_time
+        rows = [
+            replace(row, time=convert_time(row.time), result_time=convert_time(row.result_time))
+            for row in rows
+        ]
         rows = select_unambiguous_rows(
             previous, [row for row in rows if row.subject not in self.removed_subjects]
         )
@@ -226,9 +242,14 @@ class DataPathMachine(RuleBasedStateMachine):
         for (subject, time), label in store.labels.items():
             for index, code in enumerate(STATED_CODES):
                 expected = store.compute_channels(self.clock, subject, code, time)
-                assert features[label][index, :6].tolist() == pytest.approx(expected, abs=1e-5), (
-                    self.describe_series(subject, code, time)
+                actual, message = (
+                    features[label][index, :6].tolist(),
+                    self.describe_series(subject, code, time),
                 )
+                if self.clock.style == "unstated_zone":  # A date may end an hour late, but never early.
+                    assert actual[LOG_COUNT] <= expected[LOG_COUNT] + 1e-5, message
+                else:
+                    assert actual == pytest.approx(expected, abs=1e-5), message
 
     def describe_series(self, subject, code, time):
         batches = [[str(row) for row in rows if row.key[:2] == (subject, code)] for rows, _ in self.batches]
@@ -256,10 +277,10 @@ class DataPathMachine(RuleBasedStateMachine):
             assert subject_id not in pl.read_parquet(path).get_column("subject_id", default=[]), path
 
     @precondition(lambda self: len(self.batches) > 1 and not self.removed_subjects)
-    @rule(seed=st.integers(0, 3))
-    def import_again_in_other_files(self, seed):
+    @rule(number=st.integers(0, 3))
+    def import_again_in_other_files(self, number):
         """Determinism: the order of a batch's rows, their grouping into files and file times are ignored."""
-        generator, copy = random.Random(seed), DataDirectory(self.root / "copy", self.clock)
+        generator, copy = random.Random(number), DataDirectory(self.root / "copy", self.clock)
         for index, (rows, labels) in enumerate(self.batches):
             rows = generator.sample(rows, len(rows))
             copy.import_rows(
@@ -285,16 +306,18 @@ def assert_equal_features(actual, expected):
         np.testing.assert_array_equal(actual[label], features, f"the row with label {label}")
 
 
-@pytest.mark.filterwarnings("ignore::hypothesis.errors.HypothesisWarning")
-def test_any_sequence_of_changes_agrees_with_a_dictionary():
+@pytest.mark.parametrize("style", ["local", "offset", "utc", "relative", "unstated_zone"])
+def test_any_sequence_of_changes_agrees_with_a_dictionary(style):
     example_count = int(os.environ.get("MTFED_EXAMPLE_COUNT", 0))
     options = settings(
-        max_examples=example_count or 6,
-        stateful_step_count=8,
-        derandomize=not example_count,
+        max_examples=example_count or 2,
+        stateful_step_count=10,
         database=None,
         deadline=None,
         phases=[Phase.generate],  # Shrinking takes minutes, and a sequence is short.
         suppress_health_check=list(HealthCheck),
     )
-    run_state_machine_as_test(DataPathMachine, settings=options)
+    create_machine = seed(random.getrandbits(64) if example_count else style)(
+        lambda: DataPathMachine(Clock(style))
+    )
+    run_state_machine_as_test(create_machine, settings=options)

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -9,9 +10,11 @@ from aiohttp import web
 
 import mtfed
 from mtfed.admin.export import export_version
+from mtfed.data.rules.records import DataRules, StatedRules, write_rules
 from mtfed.protocol.errors import ConfigurationError, DataError, UnavailableError, VerificationError
 from mtfed.site.configuration import Policy
 from mtfed.site.versions.retained import RetainedVersion, list_retained_versions
+from tests.data.samples import NOW, create_labels, write_meds
 from tests.site.federation import list_installations, wait_for_installation, wait_until, write_labels
 from tests.support.commands import invoke_successfully
 
@@ -200,3 +203,25 @@ async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_f
         item.headers.get("Range") for item in federation.proxy.exchanges if item.path.endswith("/64/snapshot")
     ]
     assert "bytes=0-131072" in ranges
+
+
+async def test_an_export_reads_one_patient_by_the_sites_rules(start_federation, tmp_path):
+    federation = await start_federation()
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    await wait_for_retention(state, "installed", 1)
+    await federation.stop_site(state)
+    spec = state.read_definition().features[0]
+    events = [(1, datetime(2024, 5, 30, 9, 10), spec.code, 0.0), (1, datetime(2024, 6, 1), spec.code, 2.0)]
+    patient = write_meds(tmp_path / "patient", events, {"sepsis": create_labels([(1, NOW, True)])})
+
+    def predict_risk():
+        mtfed.export_site_version(state.directory, tmp_path / "model")
+        return mtfed.load_model(tmp_path / "model").predict(patient, tasks=["sepsis"])["prediction"].item()
+
+    without_midnight = await asyncio.to_thread(predict_risk)
+    write_rules(state.rules_path, DataRules(stated=StatedRules(time_codes=(spec.code,))))
+    assert abs(await asyncio.to_thread(predict_risk) - without_midnight) > 1e-4
+    (tmp_path / "model/rules.toml").write_text("")
+    with pytest.raises(VerificationError, match=r"rules\.toml"):
+        mtfed.load_model(tmp_path / "model")
