@@ -33,6 +33,9 @@ class Result:
             f"{self.status} {self.value} at {self.time}, reported at {self.result_time}, ID {self.result_id}"
         )
 
+    def is_older(self, other):
+        return bool(self.result_time and other.result_time) and str(self.result_time) < str(other.result_time)
+
     @property
     def key(self):
         return self.subject, self.code, self.result_id or self.time
@@ -98,8 +101,12 @@ class Store:
     """By subject and local prediction time."""
 
     def append(self, results, labels):
-        """A result replaces the one with its key, unless it is empty. A cancelled one removes it."""
-        stored = self.results | {result.key: result for result in results if result.value is not None}
+        """A result replaces that of its key, unless it is empty or older. A cancelled one removes it."""
+        stored = self.results | {
+            result.key: result
+            for result in results
+            if result.value is not None and not result.is_older(self.results.get(result.key, result))
+        }
         stored = {key: result for key, result in stored.items() if result.status == "final"}
         return Store(stored, self.labels | labels)
 

@@ -182,7 +182,7 @@ class DataPathMachine(RuleBasedStateMachine):
     def append_results(self, rows, has_identifiers):
         if has_identifiers:  # Two results of one time are then both kept.
             rows = [replace(row, result_id=f"R{len(self.batches)}-{index}") for index, row in enumerate(rows)]
-        self.apply_batch(rows, {})
+        self.apply_batch([row for row in rows if row.key not in self.history[-1][0].results], {})
 
     @rule(data=st.data(), value=st.none() | st.integers(10, 90))
     def append_corrections(self, data, value):
@@ -195,6 +195,13 @@ class DataPathMachine(RuleBasedStateMachine):
         ]
         keys = data.draw(st.lists(st.sampled_from(list(store.labels)), max_size=3, unique=True))
         self.apply_batch(rows, self.create_labels(keys))
+
+    @rule(data=st.data(), day=st.sampled_from(DATES), value=st.integers(91, 99))
+    def append_other_report(self, data, day, value):
+        """Report a stored result on another day, with a value that no other rule gives."""
+        stored = data.draw(st.sampled_from(list(self.history[-1][0].results.values())))
+        is_new = stored.code != "PULSE" and stored.value < 91 and str(day) not in str(stored.result_time)
+        self.apply_batch([replace(stored, value=value, result_time=day)] * is_new, {})
 
     @rule(data=st.data())
     def cancel_result(self, data):
