@@ -12,7 +12,7 @@ MEAN, STD = 50.0, 20.0
 
 STATED_CODES = DATE_CODE, TIME_CODE, STATIC_CODE = ("ALBUMIN", "GLUCOSE", "HEIGHT")
 """The rules state how these are read: 00:00 is a date; 00:00 is a time; an event without a time counts."""
-UNSTATED_CODES = ("LACTATE", "SODIUM")
+UNSTATED_CODES = ("LACTATE", "SODIUM", "WEIGHT")
 """The imports propose their rules, so the model predicts only when their features stay the same."""
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pytest
-from hypothesis import HealthCheck, Phase, seed, settings
+from hypothesis import HealthCheck, Phase, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import (
     RuleBasedStateMachine,
@@ -49,6 +49,7 @@ time_codes = ["{reference.TIME_CODE}", "{reference.STATIC_CODE}"]
 static_codes = ["{reference.STATIC_CODE}"]
 timed_codes = ["{reference.DATE_CODE}", "{reference.TIME_CODE}"]
 """
+STYLES = ["local", "offset", "utc", "relative", "unstated_zone"]
 SUBJECTS = (7001, 7002, 7003)
 CROWD = range(8001, 8007)
 """Enough subjects for their common pattern to change what an import proposes."""
@@ -71,11 +72,12 @@ event_times = st.sampled_from([None, *DATES, *TIMES[::5]]) | st.sampled_from(TIM
 results = st.builds(
     Result,
     subject=st.sampled_from(SUBJECTS),
-    code=st.sampled_from(CODES),
+    code=st.sampled_from(CODES[:-1]),
     time=event_times,
     value=st.integers(10, 90),
     result_time=st.none() | event_times,
 )
+index_lists = st.lists(st.integers(0, 99), min_size=1, max_size=8)
 
 
 def write_csv(path, header, rows):
@@ -155,9 +157,9 @@ class DataDirectory:
 
 
 class DataPathMachine(RuleBasedStateMachine):
-    def __init__(self, clock):
+    def __init__(self):
         super().__init__()
-        self.clock, self.root = clock, Path(tempfile.mkdtemp())
+        self.root = Path(tempfile.mkdtemp())
         self.batches, self.history = [], []
         """The rows of each import, and the model and the features after it."""
         self.label_count, self.removed_subjects = 0, set()
@@ -169,14 +171,19 @@ class DataPathMachine(RuleBasedStateMachine):
         self.label_count += len(keys)
         return {key: self.label_count - index + 0.5 for index, key in enumerate(keys)}
 
-    @initialize(rows=st.lists(results, min_size=12, max_size=24))
-    def import_first_export(self, rows):
+    @initialize(style=st.sampled_from(STYLES), rows=st.lists(results, max_size=24))
+    def import_first_export(self, style, rows):
+        self.clock = Clock(style)
         self.directory = DataDirectory(self.root / "meds", self.clock)
         pulses = [
             Result(subject, "PULSE", datetime(2024, 3, 8, 9, 17), 60) for subject in (*SUBJECTS, *CROWD)
         ]
+        # A weight without a time, and a 00:00 within an hourly series. The next batch contradicts both.
+        seeds = [Result(subject, "WEIGHT", None, 70) for subject in SUBJECTS]
+        seeds += [Result(SUBJECTS[0], "SODIUM", time, 40) for time in TIMES[4:6]]
         keys = [(subject, time) for subject in SUBJECTS for time in PREDICTION_TIMES]
-        self.apply_batch(pulses + rows, self.create_labels(keys))
+        self.apply_batch(pulses + seeds + rows, self.create_labels(keys))
+        self.append_other_subjects(TIMES[5])
 
     @rule(rows=st.lists(results, min_size=1, max_size=8), has_identifiers=st.booleans())
     def append_results(self, rows, has_identifiers):
@@ -184,33 +191,36 @@ class DataPathMachine(RuleBasedStateMachine):
             rows = [replace(row, result_id=f"R{len(self.batches)}-{index}") for index, row in enumerate(rows)]
         self.apply_batch([row for row in rows if row.key not in self.history[-1][0].results], {})
 
-    @rule(data=st.data(), value=st.none() | st.integers(10, 90))
-    def append_corrections(self, data, value):
+    def select_results(self, indexes):
+        stored = [row for row in self.history[-1][0].results.values() if row.code != "PULSE"]
+        return [stored[index % len(stored)] for index in indexes]
+
+    @rule(indexes=index_lists, value=st.none() | st.integers(10, 90))
+    def append_corrections(self, indexes, value):
         """Export stored rows again: some unchanged, and some with another result or with none."""
-        store = self.history[-1][0]
-        stored = data.draw(st.lists(st.sampled_from(list(store.results.values())), min_size=1, max_size=6))
-        rows = [
-            replace(row, value=value) if index % 2 == 0 and row.code != "PULSE" else row
-            for index, row in enumerate(stored)
-        ]
-        keys = data.draw(st.lists(st.sampled_from(list(store.labels)), max_size=3, unique=True))
-        self.apply_batch(rows, self.create_labels(keys))
+        rows, keys = self.select_results(indexes), list(self.history[-1][0].labels)
+        rows[::2] = [replace(row, value=value) for row in rows[::2]]
+        self.apply_batch(rows, self.create_labels({keys[index % len(keys)]: None for index in indexes}))
 
-    @rule(data=st.data(), day=st.sampled_from(DATES), value=st.integers(91, 99))
-    def append_other_report(self, data, day, value):
-        """Report a stored result on another day, with a value that no other rule gives."""
-        stored = data.draw(st.sampled_from(list(self.history[-1][0].results.values())))
-        is_new = stored.code != "PULSE" and stored.value < 91 and str(day) not in str(stored.result_time)
-        self.apply_batch([replace(stored, value=value, result_time=day)] * is_new, {})
+    @rule(indexes=index_lists, day=st.sampled_from(DATES))
+    def append_other_reports(self, indexes, day):
+        """Report stored results on another day, with a value that no other rule gives."""
+        rows = (
+            row
+            for row in self.select_results(indexes)
+            if row.value < 99 and str(day) not in str(row.result_time)
+        )
+        self.apply_batch([replace(row, value=99, result_time=day) for row in rows], {})
 
-    @rule(data=st.data())
-    def cancel_result(self, data):
-        stored = data.draw(st.sampled_from(list(self.history[-1][0].results.values())))
-        self.apply_batch([replace(stored, status="cancelled")] * (stored.code != "PULSE"), {})
+    @rule(indexes=index_lists)
+    def cancel_results(self, indexes):
+        self.apply_batch([replace(row, status="cancelled") for row in self.select_results(indexes)], {})
 
-    @rule(code=st.sampled_from(UNSTATED_CODES), time=event_times)
-    def append_other_subjects(self, code, time):
-        self.apply_batch([Result(subject, code, time, 20 + subject % 50) for subject in CROWD], {})
+    @rule(time=st.sampled_from(TIMES[::5]) | event_times)
+    def append_other_subjects(self, time):
+        rows = [Result(subject, code, time, 20) for subject in CROWD for code in UNSTATED_CODES]
+        rows += [Result(subject, "PULSE", TIMES[2], 60) for subject in CROWD]
+        self.apply_batch([*rows, Result(CROWD[0], "WEIGHT", None, 20)], {})
 
     def apply_batch(self, rows, labels):
         previous, previous_features = self.history[-1] if self.history else (Store({}, {}), {})
@@ -313,18 +323,50 @@ def assert_equal_features(actual, expected):
         np.testing.assert_array_equal(actual[label], features, f"the row with label {label}")
 
 
-@pytest.mark.parametrize("style", ["local", "offset", "utc", "relative", "unstated_zone"])
-def test_any_sequence_of_changes_agrees_with_a_dictionary(style):
+@pytest.mark.parametrize("style", STYLES)
+def test_each_kind_of_change_agrees_with_a_dictionary(style):
+    """A short random search may omit a rule, so this sequence has each, on many kinds of rows."""
+    generator, times = random.Random(style), [None, *DATES, *TIMES[::5], *TIMES]
+
+    def draw_results():
+        choose = generator.choice
+        return [
+            Result(
+                choose(SUBJECTS),
+                choose(CODES[:-1]),
+                choose(times),
+                generator.randint(10, 90),
+                choose([None, choose(times)]),
+            )
+            for _ in range(40)
+        ]
+
+    machine = DataPathMachine()
+    try:
+        machine.import_first_export(style=style, rows=draw_results())
+        machine.append_results(rows=draw_results(), has_identifiers=True)
+        machine.append_corrections(indexes=range(0, 99, 3), value=33)
+        machine.append_other_reports(indexes=range(0, 99, 4), day=DATES[1])
+        machine.import_again_in_other_files(number=0)
+        machine.append_corrections(indexes=range(0, 99, 5), value=None)
+        machine.cancel_results(indexes=range(0, 99, 7))
+        machine.undo_last_batch()
+        machine.remove_subject(subject=SUBJECTS[1])
+        for _ in range(3):
+            machine.undo_last_batch()
+    finally:
+        machine.teardown()
+
+
+def test_any_sequence_of_changes_agrees_with_a_dictionary():
     example_count = int(os.environ.get("MTFED_EXAMPLE_COUNT", 0))
     options = settings(
-        max_examples=example_count or 2,
-        stateful_step_count=10,
+        max_examples=example_count or 4,
+        stateful_step_count=8,
+        derandomize=not example_count,
         database=None,
         deadline=None,
         phases=[Phase.generate],  # Shrinking takes minutes, and a sequence is short.
         suppress_health_check=list(HealthCheck),
     )
-    create_machine = seed(random.getrandbits(64) if example_count else style)(
-        lambda: DataPathMachine(Clock(style))
-    )
-    run_state_machine_as_test(create_machine, settings=options)
+    run_state_machine_as_test(DataPathMachine, settings=options)
