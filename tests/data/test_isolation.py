@@ -271,3 +271,10 @@ def test_a_later_proposal_about_words_leaves_the_earlier_rows(first, second):
         for rules, events in (propose_batches(tables[0]), propose_batches(*tables))
     )
     assert before[0] == after[0] != after[1]
+
+
+def test_the_previous_reading_keeps_a_lone_midnight_among_hourly_results(tmp_path):
+    events = [(subject, subtract_hours(12 + subject % 24), "X", None) for subject in SUBJECTS]
+    assert not load_features(write_subjects(tmp_path, events + TIMED_EVENTS), FEATURES)[0, 0].any()
+    assert CliRunner().invoke(app, ["prepare", str(tmp_path), "--previous-reading"]).exit_code == 0
+    assert load_features(tmp_path, FEATURES)[0, 0].any()
