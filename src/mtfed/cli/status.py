@@ -204,7 +204,8 @@ def _print_sites(sites: Sequence[SiteStatus]) -> None:
     rows = [
         [
             site.site_id,
-            site.condition + (f" ({site.decline_reason})" if site.decline_reason else ""),
+            site.condition
+            + (f" ({site.decline_reason})" if site.decline_reason and site.outcome != "outdated" else ""),
             _format_last_seen(site),
             site.release,
             site.installed_version,

@@ -23,7 +23,7 @@ _BOUNDED_RMS = 1 / 4
 _WRAPPED_RMS = 0.4
 """Up to this RMS, at most 1.3% of a block's values wrap, which adds white noise. Uniform ones have 0.58."""
 _STABLE_SITE_COUNT = 32
-"""The sum of fewer sites varies more and has less rounding noise, so it gets up to 1.4 times the range."""
+"""The sum of fewer sites varies more, so it gets the wider range that has the rounding error of this many."""
 _MAXIMUM_RMS_FALL = 2
 """The range then still holds a sum that returns to its previous size."""
 _MINIMUM_RMS = 1e-6
@@ -57,7 +57,7 @@ def measure_rms(
     """Return the next `UplinkCode.expected_rms`, from the decoded sum of updates with a total `weight`."""
     margin = 1.0
     if code.bits == 8 or code.is_halved:
-        margin = math.sqrt(min(max(_STABLE_SITE_COUNT * weight**2 / site_count, 1), 2))
+        margin = math.sqrt(max(_STABLE_SITE_COUNT * weight**2 / site_count, 1))
     next_rms = []
     for rms, (tensor, indexes) in zip(code.expected_rms, reduced_layout.iterate_slices(), strict=True):
         ratio = RANGE_FACTOR[code.bits] * math.sqrt(sum_squares(values[indexes]) / tensor.size) / weight
