@@ -12,4 +12,4 @@ A site that has really gone back still shows it in its next poll, and no later p
 **Review.** An independent reader confirmed the cause, and replayed the record. A first version gave probes no lower bound, and that reader proposed the timeout.
 By reading, a list of tagged versions and two hedged copies of a background request could be blamed in the same way. No run has shown that.
 
-**Tests.** `test_a_probe_cannot_be_overtaken_for_longer_than_its_timeout`. The cases with a probe in `test_only_a_request_that_was_overtaken_may_name_an_older_version`. The fault test is unchanged.
+**Later.** This allowance [hid a brief rollback](checker-missed-a-brief-rollback.md), and was replaced with its tests.

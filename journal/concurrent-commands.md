@@ -28,7 +28,7 @@ Each command still writes its own record in the transaction of its change, now u
 | All requests for one index share it | Not built. A request must arrive within one commit's time, so a distant client starves |
 | Reserve an index first, and commit in that order | Not built. An abandoned reservation needs a timeout |
 | The revisions of the written keys decide the conflict | Not built. A site that keeps rewriting its own record could delay its revocation without end. Separate keys record what commands have written |
-| Groups that swap one counter, so that the log has indexes | Built, in "Let invitations of distinct sites commit together". The replica beside etcd's leader starves the others, and a `revoke` that waits at them |
+| Groups that swap one counter, so that the log has indexes | Built, in "Let invitations of distinct sites commit together". Three replicas were slower together than one alone. By reading, the one beside etcd's leader wins each swap, and so also delays a `revoke` at another |
 | **Groups that commit independently** | Chosen. Only the site limit needs an order, so groups take turns from 5,500 sites on. A transaction that is delayed while 2,500 sites are invited could exceed the limit by its own sites |
 
 ## Measurements
@@ -41,6 +41,19 @@ Each command still writes its own record in the transaction of its change, now u
 | One linearizable read per request, not two | | 31.6 | 58.8 |
 | Independent groups | | | 30.9 |
 | 8 requests at once | 27.2 | | |
+
+Release 0.4.3 and the last step ran alternately, three times each. That release was stopped after 60 s.
+
+| Clients | 0.4.3: sites in 60 s | Now: seconds for 5,000 |
+|---|---|---|
+| One command | 130, 91, 87 | 27.2, 22.9, 32.6 |
+| 90 commands | 57, 37, 52 | 33.8, 29.6, 28.9 |
+| One client, a list | No such call | 12.1, 16.9, 12.7 |
+| One client, concurrent calls | 135, 129, 140 | 45.7 with 64 requests at once; 31.5 and 43.8 with 96 |
+| 90 clients | 132, 102, 102 | 37.1, 34.4, 37.1 |
+| 90 clients, three replicas | 67, 60, 64 | 50.4, 33.8, 41.9 |
+
+The machine's load moved the results by up to half, so the gain of 96 requests is not shown. While 87 clients invited, a `revoke` took 1.7 to 2.0 s at each replica.
 
 I expected the replicas to alternate on the counter, with 30 invitations each time. The total rate was instead below that of one replica. One client that awaits each `invite_site` before the next still needs a commit per site.
 

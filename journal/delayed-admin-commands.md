@@ -19,6 +19,8 @@ index. After any error the client fills the index itself, which also tells it wh
 
 **What remains.** If no majority answers, or the command is killed, it cannot learn its outcome or cancel itself. The error says so, and the next change of any kind cancels it. `invite` saves its file after the change, and says so if that fails.
 
+**Later.** [Conflicts by site](concurrent-commands.md) have replaced the index.
+
 **Cost.** One more request for a client's first change, and one small key per change. Changes are sequential, so inviting a site takes a round trip and a commit. The administration tools of 0.3.1 cannot change a newer cluster.
 
 **Tests.** `tests/coordinator/test_commands.py`; all ten cases fail on 0.3.1.

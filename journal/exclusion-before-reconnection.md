@@ -10,7 +10,7 @@
 If none returns, the refusal lasts 60 s more than the outage did, and after a restart without end.
 A site that left before the outage, or after it had reconnected, is excluded as before.
 
-**What remains.** A site whose own gateway is over 60 s slower than another site's cannot be told from one that is down. The status and the rounds keep the 13 s, so a sealed round can still be refused with `key_holders_lost` after such an outage.
+**What remains.** A site whose own gateway is over 60 s slower than another site's cannot be told from one that is down. The status keeps the 13 s, and [rounds count them from the first return](late-reconnection.md).
 
 **Cost.** After a restart of all replicas or a restore, the command works about a minute later, and not while no site runs.
 
