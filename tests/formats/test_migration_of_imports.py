@@ -21,8 +21,17 @@ from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.importing.undo import undo_batch
 from mtfed.data.legacy import migrate_directory, needs_migration, resolve_directory
 from mtfed.data.read_policy import ReadPolicy
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
-from tests.data.samples import NOW, create_events, create_labels, load_features, subtract_hours, write_parquet
+from tests.data.samples import (
+    NOW,
+    create_events,
+    create_labels,
+    load_features,
+    subtract_hours,
+    write_meds,
+    write_parquet,
+)
 from tests.formats.test_imported_directories import (
     SAMPLES,
     assert_expected_results,
@@ -180,3 +189,13 @@ def test_the_rows_that_an_early_release_appended_to_sparks_timestamps_are_read(t
     )
     import_csv([path], tmp_path, options=ImportOptions(is_append=True))
     assert load_features(tmp_path)[:, 0, LAST].tolist() == [3, 2]
+
+
+def test_a_boolean_that_is_named_like_a_sex_keeps_its_numbers(tmp_path):
+    events = create_events([(1, None, "gender_male", 1), (2, None, "gender_male", 0)])
+    labels = {"death": create_labels([(1, NOW, True), (2, NOW, False)])}
+    write_meds(tmp_path, events.with_columns(text_value=pl.Series(["t", "f"])), labels)
+    (tmp_path / "metadata").mkdir()
+    (tmp_path / "metadata/dataset.json").write_text('{"etl_name": "mtfed"}')
+    features = load_features(tmp_path, [FeatureSpec(code="gender_male", mean=0.5, std=0.5)])
+    assert features[:, 0, LAST].tolist() == [1, -1] and (tmp_path / "originals").exists()

@@ -14,7 +14,7 @@ from mtfed.data.legacy.records import WordRecord, ZoneRecord
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.rules.calendar import is_placeholder_date
 from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.result_words import RESULT_WORDS, normalize_word
+from mtfed.data.rules.result_words import RESULT_WORDS, is_sex_code, normalize_word
 from mtfed.data.store import facts
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
 
@@ -196,7 +196,9 @@ class EventConverter:
         )
 
 
-def convert_words(rows: pl.DataFrame, record: WordRecord, *, has_own_origin: bool) -> pl.DataFrame:
+def convert_words(
+    rows: pl.DataFrame, record: WordRecord, mapping: CodeMapping, *, has_own_origin: bool
+) -> pl.DataFrame:
     """Remove the 1 or 0 that an import gave to a word, and add `batch`.
 
     A word that no import has converted keeps a null `batch`, as in another tool's row.
@@ -210,4 +212,9 @@ def convert_words(rows: pl.DataFrame, record: WordRecord, *, has_own_origin: boo
     is_converted = (number == value).fill_null(False) & (code.is_in(record.codes) | has_own_origin)
     is_recorded = code.is_in([*record.codes, *record.mixed_codes])
     is_imported = is_converted | ((number.is_null() | is_recorded) & has_own_origin)
-    return rows.with_columns(pl.when(~is_converted).then(value), batch=pl.when(is_imported).then(batch))
+    # The reader takes a letter of such a code for a sex. The import has found it to be a Boolean.
+    names = rows.filter(is_converted).select(code.unique()).to_series().drop_nulls()
+    is_kept = code.is_in([name for name in names if is_sex_code(f"{name} {mapping.get_mapped_code(name)}")])
+    return rows.with_columns(
+        pl.when(~is_converted | is_kept).then(value), batch=pl.when(is_imported).then(batch)
+    )

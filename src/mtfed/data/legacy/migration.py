@@ -56,7 +56,8 @@ def stage_migration(directory: Path, update: Update, policy: ReadPolicy) -> None
         return path.relative_to(directory).as_posix()
 
     zones = {file.path: get_zone(file) for file in event_files if file.row_count}
-    converter = EventConverter(zones, record, read_directory_mapping(directory))
+    mapping = read_directory_mapping(directory)
+    converter = EventConverter(zones, record, mapping)
     has_own_origin, changed_paths = records.has_own_origin(directory), []
     for file in (*event_files, *label_files):
         if not file.row_count or not (file.path in zones or converter.is_utc or is_spark_naive):
@@ -66,7 +67,7 @@ def stage_migration(directory: Path, update: Update, policy: ReadPolicy) -> None
         with translate_errors(file.path):
             if file.path in zones:
                 rows = rows.with_columns(converter.convert_times(file.path, rows))
-                rows = convert_words(rows, words, has_own_origin=has_own_origin)
+                rows = convert_words(rows, words, mapping, has_own_origin=has_own_origin)
             elif converter.is_utc:
                 rows = convert_labels(file, rows, record)
         if shard.zone != get_zone(file):
