@@ -1,5 +1,7 @@
 # Wrapped sums were committed, and others refused for ever
 
+[Bounded ranges](bounded-ranges.md) replaces the refusal and the retries below.
+
 **Found by** independent tests of the masked round and of scale, on release 0.3.1.
 
 **How it showed.**

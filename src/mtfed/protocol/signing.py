@@ -25,7 +25,7 @@ SIGNED_VERSION_FIELDS = (
     "stale_tasks",
     "model_round_number",
 )
-"""A site cannot verify a field that it skips, so an addition to this list needs a new `Capability`."""
+"""An addition to this list raises `PROTOCOL_VERSION`."""
 
 
 def create_request_statement(federation_id: str, *, path: str, caller_header: str, body: Buffer) -> bytes:

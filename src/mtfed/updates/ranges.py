@@ -1,7 +1,7 @@
 """The range of the encoder's sum. It is either derived from the sites' limits, or measured.
 
 A round without a measurement is *bounded*: its range holds the sum of the largest deltas that the sites may
-send. Each later round has the range that its predecessor measured. See journal/wrapped-sums.md.
+send. Each later round has the range that its predecessor measured. See journal/bounded-ranges.md.
 """
 
 import math
@@ -16,7 +16,7 @@ from mtfed.codec.residues import Residues
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan, UplinkCode
 from mtfed.updates.assignments import create_assignment
-from mtfed.updates.limits import RANGE_FACTOR, compute_delta_limit
+from mtfed.updates.limits import MAXIMUM_DELTA_RMS, RANGE_FACTOR, compute_delta_limit
 
 _BOUNDED_RMS = 1 / 4
 """Of the largest sum of a bounded round. Like the next, it is relative to half of the modulus."""
@@ -64,5 +64,5 @@ def measure_rms(
         ratio = margin * ratio or 1  # Zeros measure nothing.
         if not code.is_bounded:
             ratio = max(ratio, 1 / _MAXIMUM_RMS_FALL)
-        next_rms.append(max(rms * ratio, _MINIMUM_RMS))
+        next_rms.append(min(max(rms * ratio, _MINIMUM_RMS), MAXIMUM_DELTA_RMS))
     return tuple(next_rms)
