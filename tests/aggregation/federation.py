@@ -10,6 +10,8 @@ from mtfed.aggregation.planning import plan_round
 from mtfed.codec import Model, compute_training_encoder, create_initial_model
 from mtfed.codec.residues import decode_fixed_point
 from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.directive import get_directive
+from mtfed.learning.stacking import MEAN_WEIGHTS
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpec
 from mtfed.protocol.learning import TaskSettings
@@ -65,9 +67,9 @@ def is_model_finite(model):
     return all(np.isfinite(vector).all() for vector in vectors)
 
 
-def draw_terms(head_size, subject_count, generator):
+def draw_terms(head_size, subject_count, generator, extra_fields=None):
     """Return random terms of a training round, with plausible magnitudes."""
-    terms = create_statistics(head_size)
+    terms = create_statistics(head_size, extra_fields or {})
     flatten_statistics(terms["head"])[:] = generator.uniform(-1, 1, len(flatten_statistics(terms["head"])))
     terms["head"]["bias_curvatures"][-1] = 0.1 * subject_count
     terms["head"]["probe_curvatures"] += 0.02 * subject_count * np.eye(len(terms["head"]["probe_curvatures"]))
@@ -75,6 +77,8 @@ def draw_terms(head_size, subject_count, generator):
     terms["subject_count"] = terms["row_count"] = subject_count
     terms["squared_error_sum"] = subject_count * generator.uniform(0.1, 0.2)
     terms["training_delta"] = subject_count * generator.uniform(-0.1, 0.1, head_size)
+    for name in {"path_moment", "path_center", "path_gradient"}.intersection(extra_fields or ()):
+        terms[name] = np.random.default_rng(subject_count).uniform(0, 3, terms[name].shape)
     return terms
 
 
@@ -89,6 +93,16 @@ def add_extra_fields(layout, plan, result):
             tasks[task] = np.zeros((), statistics.dtype.descr + fields)
             tasks[task][list(statistics.dtype.names)] = statistics
     return replace(result, tasks=tasks)
+
+
+def create_frozen_terms(subject_count, extra_fields):
+    """Return the terms of a round without steps. In a finishing round, they favor a larger scale."""
+    terms = create_statistics(None, extra_fields)
+    if "validation_gradient" in extra_fields:
+        terms["validation_gradient"][2] = terms["fold_gradient"][1] = -0.1 * subject_count
+        terms["finishing_curvature"] = subject_count * np.array([0.25, 0, 0, 1, 0, 1, 0.25, 0, 1])
+        terms["finishing_mean"] = subject_count * MEAN_WEIGHTS * [0, 1, 0.2, 1, 1, 0.5]
+    return terms
 
 
 @dataclass
@@ -119,15 +133,18 @@ class Federation:
         )
 
     def create_result(self, plan, site_id):
-        counts = plan.members[site_id].label_counts
+        counts, fields = plan.members[site_id].label_counts, get_directive(plan).extra_fields
         if plan.code is None:
-            tasks = {task: create_statistics(None) for task in counts}
+            tasks = {task: create_frozen_terms(counts[task], fields.get(task, {})) for task in counts}
             return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         generator = np.random.default_rng([plan.round_number, *site_id.encode()])
         value_count = reduce_layout(self.layout, plan.code.subspace).parameter_count
         return TrainingResult(
             coefficients=generator.uniform(-0.02, 0.02, value_count).astype(np.float32),
-            tasks={task: draw_terms(self.layout.head_size, counts[task], generator) for task in counts},
+            tasks={
+                task: draw_terms(self.layout.head_size, counts[task], generator, fields.get(task, {}))
+                for task in counts
+            },
             step_scales=(STEP_SCALE,) * len(self.layout.tensors),
         )
 

@@ -13,6 +13,7 @@ from mtfed.codec import apply_step, compute_training_encoder, hash_model, parse_
 from mtfed.learning.directive import get_directive
 from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
+from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
@@ -23,7 +24,7 @@ from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.encoding import get_update_size
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
-from tests.aggregation.directives import replace_directive
+from tests.aggregation.directives import replace_directive, replace_state
 from tests.aggregation.federation import (
     LARGE_DEFINITION,
     LAYOUT,
@@ -35,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "a2c08eee11d9f8fbf362e5aa872292750216a9426e3fbe7898fc87d17c576d24"
+GOLDEN_MODEL_HASH = "132e6abe16635d0e457e7552609c9270dd700e7df3b1394faadead40de4fa2a9"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 
@@ -129,7 +130,7 @@ def test_arrival_order_early_additions_and_thread_count_change_no_bit(
 
 
 def compute_golden_hash():
-    """Cover a hashed matrix, whitening, the heads' Newton steps, both task types and lending."""
+    """Cover a hashed matrix, whitening, the heads' Newton steps, both task types, lending and finishing."""
     tasks = TASKS | {"rare": TaskSettings(type="regression", related={"common": 0.8})}
     federation = Federation(Settings(tasks=tasks), definition=LARGE_DEFINITION)
     for _ in range(5):
@@ -137,12 +138,18 @@ def compute_golden_hash():
         plan = replace_directive(
             replace(federation.plan_round(), task_weights={"common": 0.75, "rare": 0.25}),
             rate=0.75,
-            step_factor=0.5,
             weight_decay=0.125,
             whitening_damping=0.25,
         )
         manifest = federation.commit_payloads(plan, federation.create_payloads(plan, SITE_IDS[:8])).manifest
     assert manifest.heads["rare"].lending_tasks == ("common",)
+    state = read_state(manifest)
+    federation.manifest = replace_state(
+        manifest, replace(state, cycle=replace(state.cycle, phase="finishing"))
+    )
+    for _ in range(ROUND_COUNT):
+        manifest = federation.commit_round().manifest
+    assert federation.model.linear_paths["rare"].shape[0] == 1
     return manifest.model_hash
 
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings
@@ -25,12 +26,14 @@ FIRST_RELEASE_CODEC = {
 
 
 def measure_sizes(**settings):
-    """Return the bytes of an update and of a step."""
+    """Return the bytes of an update without the `extra_fields` of its round, and of a step."""
     federation = Federation(
         Settings(tasks=TASKS, **settings).reset_former_defaults(), definition=LARGE_DEFINITION
     )
+    extra_fields = get_directive(federation.plan_round()).extra_fields
+    extra_size = 8 * sum(sum(fields.values()) for fields in extra_fields.values())
     aggregate = federation.commit_round(SITE_IDS[:6])
-    return aggregate.manifest.updates[0].receipt.size, len(aggregate.step)
+    return aggregate.manifest.updates[0].receipt.size - extra_size, len(aggregate.step)
 
 
 @pytest.mark.parametrize("pace", ["fixed", "continuous"])

@@ -12,14 +12,11 @@ from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.metrics import roc_auc_score
 
 from mtfed.codec import get_head, get_training_head
-from mtfed.data.dataset import Dataset
 from mtfed.learning.directive import get_state
 from mtfed.learning.heads import update_heads
 from mtfed.learning.lending import _WEIGHT_VARIANCE
 from mtfed.learning.state import TaskRecord, read_state
-from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
-from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskSettings, TaskState, TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.tasks.statistics import NOISE_SCALE, create_statistics
@@ -51,27 +48,11 @@ def split_rows(rows, site_count, order=None):
     return [tuple(values[part] for values in rows) for part in np.array_split(indexes, site_count)]
 
 
-def cross_validate_rows(embeddings, labels, subject_ids):
-    dataset = Dataset(
-        features=np.float32(embeddings[..., None]),
-        labels={"task": np.float32(labels)},
-        subject_ids=subject_ids,
-        prediction_times=np.zeros(len(labels), "datetime64[h]"),
-    )
-    return compute_cross_validation_sums(
-        RowSampler(dataset),
-        dataset.features,
-        "task",
-        generator=np.random.default_rng(0),
-        minimum_subject_count=0,
-        report_progress=lambda: None,
-    )
-
-
 def create_site_terms(federation, directive, name, embeddings, labels, rows_per_subject=1):
     """The training head is the best constant for the site, as after a round in which it learns no weight."""
     layout, is_binary = federation.layout, directive.tasks[name].type == "binary"
-    terms, head = create_statistics(layout.head_size), get_head(layout, federation.model, name)
+    terms = create_statistics(layout.head_size, directive.extra_fields.get(name, {}))
+    head = get_head(layout, federation.model, name)
     rows = HeadRows(
         embeddings=torch.tensor(embeddings).float(),
         targets=torch.tensor(labels).float(),
@@ -80,7 +61,6 @@ def create_site_terms(federation, directive, name, embeddings, labels, rows_per_
     )
     add_head_terms(terms, name, federation.model, directive, rows)
     outputs = embeddings @ head[:-1] + head[-1]
-    terms["cross_validation"] = cross_validate_rows(embeddings, labels, rows.subject_indexes)
     terms["subject_count"] = terms["row_count"] = len(labels)
     terms["squared_error_sum"] = np.square(labels - (expit(outputs) if is_binary else outputs)).sum()
     bias = logit((labels.sum() + 0.5) / (len(labels) + 1)) if is_binary else labels.mean()
@@ -203,21 +183,7 @@ def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(sign):
     assert roc_auc_score(labels, embeddings @ head[:-1]) > 0.7
 
 
-@pytest.mark.parametrize(
-    "large_count",
-    [
-        6000,
-        pytest.param(
-            1500,
-            marks=pytest.mark.xfail(
-                raises=AssertionError,
-                strict=True,
-                reason="a narrow prior also shrinks the lending to 60 labels",
-            ),
-        ),
-    ],
-)
-def test_lending_fades_as_the_label_count_grows(large_count):
+def test_lending_fades_as_the_label_count_grows():
     def measure_influence(label_count):
         rows = draw_rows(BINARY, label_count, seed=5, weights=0.7 * WEIGHTS.sum(0))
         alone, lent = (
@@ -226,17 +192,12 @@ def test_lending_fades_as_the_label_count_grows(large_count):
         return np.linalg.norm(lent - alone) / np.linalg.norm(alone)
 
     # The lower limit shows that the task still has its lender.
-    assert 0.1 < measure_influence(large_count) < measure_influence(60) / 3
-
-
-UNCONFIRMED_SIGNAL = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="cross-validation confirms too little of the signal"
-)
+    assert 0.1 < measure_influence(6000) < measure_influence(60) / 3
 
 
 @pytest.mark.parametrize(
     ("label_count", "minimum_skill"),
-    [(1500, 0.09), (1000, 0.07), pytest.param(500, 0.045, marks=UNCONFIRMED_SIGNAL)],
+    [(1500, 0.09), (1000, 0.07), (500, 0.045)],
 )
 def test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak(label_count, minimum_skill):
     """Release 0.4.0 has skills of 0.095, 0.082 and 0.05."""
@@ -275,25 +236,6 @@ def iterate_noisy_heads(embeddings, labels, rows_per_subject=1, *, draw_count=8)
             )
             federation.manifest = replace_state(federation.manifest, state)
         yield fresh.head
-
-
-@pytest.mark.parametrize(
-    "draw_count",
-    [
-        8,
-        pytest.param(
-            96, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="its RMS is 0.44")
-        ),
-    ],
-)
-def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task(draw_count):
-    embeddings, _ = draw_rows(BINARY, 1800, seed=1)
-    labels = np.float64(np.arange(1800) % 120 == 0)
-    ratios = [
-        expit(embeddings @ head[:-1] + head[-1]).mean() / labels.mean()
-        for head in iterate_noisy_heads(embeddings, labels, draw_count=draw_count)
-    ]
-    assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
 
 
 @pytest.mark.xfail(

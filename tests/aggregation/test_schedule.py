@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
 from mtfed.learning.triggers import get_retry_version
 from mtfed.model.training.validation import add_validation_terms
@@ -192,7 +193,10 @@ def test_a_head_is_stale_after_an_outage_from_any_version_until_a_cycle_trains_i
         outage = copy.deepcopy(federation)
         assert outage.finish_cycle(site_ids=SITE_IDS[3:]) + outage.run_rounds(1) == []
         heads = outage.manifest.heads
-        assert (heads["rare"].state, heads["rare"].changed_version) == ("stale", version)
+        assert (heads["rare"].state, heads["rare"].changed_version) == (
+            "stale",
+            min(version, last_version - ROUND_COUNT),
+        )
         assert heads["common"].state == "converged"
         assert outage.finish_cycle() + outage.run_rounds(3) == [CycleReason.RETURN]
         assert outage.manifest.heads["rare"].state == "converged"
@@ -204,12 +208,10 @@ def test_a_head_that_returns_for_only_the_last_round_is_not_converged(converged_
         ValidatingFederation(),
     )
     federation.run_rounds(last_version // 2)
-    federation.run_rounds(last_version - 1 - federation.manifest.version, site_ids=SITE_IDS[3:])
-    assert federation.run_rounds(2) == []
-    assert (federation.manifest.heads["rare"].changed_version, federation.manifest.stale_tasks) == (
-        last_version,
-        ("rare",),
-    )
+    federation.run_rounds(last_version - ROUND_COUNT - 1 - federation.manifest.version, site_ids=SITE_IDS[3:])
+    assert federation.run_rounds(ROUND_COUNT + 2) == []
+    assert federation.manifest.heads["rare"].changed_version == last_version
+    assert federation.manifest.stale_tasks == ("rare",)
     assert federation.finish_cycle() == [CycleReason.RETURN]
 
 
@@ -336,7 +338,7 @@ def test_sites_that_are_down_for_just_the_training_rounds_of_their_cycle_start_a
 def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trained_round_count):
     federation, versions = ValidatingFederation(), []
     federation.run_rounds(2)
-    while federation.manifest.version < 300:
+    while federation.manifest.version < 340:
         plan = federation.plan_round()
         is_down = (
             bool(plan.code) and plan.base_version - get_state(plan).cycle.base_version >= trained_round_count

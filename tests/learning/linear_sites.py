@@ -53,18 +53,24 @@ def create_rows(subject_count, label_functions, *, seed, rows_per_subject=1):
     )
 
 
+def split_subjects(dataset, policy=None):
+    """Keep the last tenth of the subjects for validation. A site with a privacy budget keeps none."""
+    if policy and policy.privacy_budget:
+        return SiteDataset.split_at(dataset, dataset.row_count)
+    subjects = np.unique(dataset.subject_ids)
+    is_training = dataset.subject_ids <= subjects[len(subjects) - 1 - len(subjects) // 10]
+    return SiteDataset(dataset.select_rows(is_training), dataset.select_rows(~is_training))
+
+
 def create_federation(directory, tasks, datasets, policy=None, *, seed=0, encoder="small"):
-    """Return a federation with the default settings, whose sites train on all of `datasets`."""
+    """Return a federation with the default settings, and a site for each of `datasets`."""
     path = directory / "features.csv"
     write_features(path, [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(CODE_COUNT)])
     configuration = FederationConfiguration(
         name="test", features=path, tasks=tasks, seed=seed, model=ModelConfiguration(encoder=encoder)
     )
     definition, model = create_definition(configuration, federation_id="test", public_key=bytes(32))
-    sites = {
-        f"site-{index:02}": SiteDataset.split_at(dataset, dataset.row_count)
-        for index, dataset in enumerate(datasets)
-    }
+    sites = {f"site-{index:02}": split_subjects(dataset, policy) for index, dataset in enumerate(datasets)}
     return InProcessFederation(
         definition, model, settings=configuration.get_settings(), datasets=sites, policy=policy
     )

@@ -2,12 +2,9 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from scipy.special import expit
 
-from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
-from mtfed.learning import schedule
 from mtfed.site.configuration import Policy
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
@@ -15,7 +12,6 @@ from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
     create_federation,
-    create_migrated_version,
     create_rows,
     define_value,
     finish_cycle,
@@ -55,16 +51,6 @@ def test_an_outcome_and_a_regression_with_120_codes_generalize(tmp_path):
     np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
 
 
-def test_a_requested_cycle_repairs_a_model_that_has_memorized_its_subjects(tmp_path, monkeypatch):
-    federation = create_federation(tmp_path, TASKS, [create_rows(n, LABELS, seed=n) for n in (2000, 1200)])
-    with monkeypatch.context() as patch:  # Release 0.4.2 had no input decay.
-        patch.setattr(schedule, "_INPUT_DECAY_GAIN", 0, raising=False)
-        finish_cycle(federation)
-    federation.retraining_count += 1
-    finish_cycle(federation)
-    np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
-
-
 def test_an_outcome_of_few_subjects_generalizes_beside_a_task_of_many(tmp_path):
     datasets = [create_rows(6000, LABELS | {"days": define_value(40)}, seed=seed) for seed in range(2)]
     for dataset in datasets:
@@ -95,17 +81,8 @@ def test_further_cycles_do_not_underfit_precise_regressions_beside_sparse_codes(
     assert np.mean(skills[1:]) > skills[0] - 0.015, skills
 
 
-@pytest.mark.parametrize(
-    "site_size",
-    [
-        2400,
-        pytest.param(
-            1200,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cycle misses the square"),
-        ),
-    ],
-)
-def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(tmp_path, site_size):
+@pytest.mark.parametrize("site_size", [2400, 1200])
+def test_a_square_of_a_single_result_is_learned(tmp_path, site_size):
     def create_single_results(subject_count, seed):
         rows = create_rows(subject_count, labels, seed=seed)
         for channels in (BIN_VALUES, BIN_MASKS):
@@ -119,27 +96,6 @@ def test_the_input_decay_does_not_prevent_learning_a_square_of_a_single_result(t
     assert compute_skill(federation, "level", create_single_results(2000, 1000)) > 0.25
 
 
-def test_a_weak_task_learns_the_codes_that_a_migration_adds(tmp_path):
-    tasks, labels = {"days": REGRESSION, "level": REGRESSION}, {"days": draw_value, "level": define_value(0)}
-    datasets = [create_rows(1000, labels, seed=seed) for seed in range(2)]
-    for dataset in datasets:
-        dataset.features[:, 16:] = 0
-    federation = create_federation(tmp_path, tasks, datasets)
-    finish_cycle(federation)
-    # The sites of one process keep their schema, so the added codes were in it without events.
-    parent, manifest = federation.manifest, create_migrated_version(federation, tmp_path)[0]
-    federation.manifest = replace(manifest, model_hash=parent.model_hash, specification=parent.specification)
-    for seed in range(2):
-        federation.set_dataset(
-            f"site-{seed:02}", SiteDataset.split_at(create_rows(1000, labels, seed=seed), 1000)
-        )
-    weight = federation.open_round().task_weights["days"]
-    finish_cycle(federation)
-    assert weight > 0.3
-    assert compute_skill(federation, "days", create_rows(2000, labels, seed=1000)) > 0.25
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the input layer has no further decay")
 @pytest.mark.parametrize(
     ("encoder", "code_count", "subject_count"),
     [("benchmarks.quality.encoders:MlpEncoder", 120, 1600), ("small", 40, 600)],

@@ -120,19 +120,10 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "missed_round_count",
-    [
-        1,
-        pytest.param(
-            6,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="the bias fits the other sites"
-            ),
-        ),
-    ],
+    ("missed_round_count", "lowest_ratio", "tolerance"), [(1, 0.88, 0.12), (6, 0.5, 0.05)]
 )
-def test_a_site_with_a_high_risk_that_misses_the_last_round_hardly_moves_the_mean(
-    tmp_path, missed_round_count
+def test_a_site_with_most_positives_that_misses_the_last_rounds_counts_again_on_its_return(
+    tmp_path, missed_round_count, lowest_ratio, tolerance
 ):
     datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
     datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
@@ -141,17 +132,13 @@ def test_a_site_with_a_high_risk_that_misses_the_last_round_hardly_moves_the_mea
         federation.run_round()
     ratio = compute_mean_ratio(federation, "a", datasets)
     finish_cycle(federation, absent_sites={"site-00"})
-    assert federation.manifest.heads["a"].changed_version == 14
-    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
+    assert compute_mean_ratio(federation, "a", datasets) > lowest_ratio * ratio
+    federation.run_round()
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=tolerance)
 
 
-@pytest.mark.parametrize(
-    "has_absent_site",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it lags")),
-    ],
-)
+@pytest.mark.parametrize("has_absent_site", [False, True])
 def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path, has_absent_site):
     def draw_labels(values, generator):
         return generator.random(len(values)) < expit(-5 + 3 * values[:, 0] * values[:, 1])

@@ -12,13 +12,13 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.learning.served_metrics import find_best_versions, list_task_alerts
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
+from mtfed.model.losses import create_task_loss
 from mtfed.model.training.validation import validate_model
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.listings import extract_validation
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
-from mtfed.tasks import create_task_type
 from tests.aggregation.directives import convert_to_release_state
 from tests.learning.linear_sites import (
     BINARY,
@@ -51,9 +51,9 @@ def test_labels_beyond_the_reported_range_get_no_metrics(tmp_path):
 
 def test_recalibration_reaches_the_mean_of_labels_that_often_exceed_20_but_limits_an_impossible_one():
     labels = 11 * np.exp(0.8 * np.random.default_rng(0).normal(size=5000))
-    task_type, outputs = create_task_type(REGRESSION), np.zeros(len(labels))
-    assert fit_offset(task_type, outputs, labels) == pytest.approx(labels.mean(), rel=0.005)
-    assert fit_offset(task_type, outputs, np.r_[1e9, labels[1:]]) == pytest.approx(labels.mean(), rel=0.005)
+    task_loss, outputs = create_task_loss(REGRESSION), np.zeros(len(labels))
+    assert fit_offset(task_loss, outputs, labels) == pytest.approx(labels.mean(), rel=0.005)
+    assert fit_offset(task_loss, outputs, np.r_[1e9, labels[1:]]) == pytest.approx(labels.mean(), rel=0.005)
 
 
 @pytest.mark.parametrize("task", [BINARY, REGRESSION])

@@ -8,6 +8,7 @@ from mtfed.learning.state import read_state
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
+from tests.learning.linear_sites import finish_cycle
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -114,9 +115,9 @@ def test_a_converged_federation_learns_shifted_labels_and_a_new_task(tmp_path, h
     run_rounds(federation, 25)
     for site_id, site in cohort.split_sites(3).items():
         federation.set_dataset(site_id, site)
-    run_rounds(federation, 10)
+    run_rounds(federation, 3)
     assert read_state(federation.manifest).cycle.base_version > 25
     federation.apply_settings(Settings(tasks=TASKS))
-    run_rounds(federation, 10)
+    finish_cycle(federation)
     expected = holdout.compute_scores(holdout.true_outputs)
     np.testing.assert_array_less(expected - score_version(federation, holdout), 0.05)

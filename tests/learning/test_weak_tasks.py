@@ -5,11 +5,9 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 from sklearn.linear_model import Ridge
-from sklearn.metrics import log_loss
+from sklearn.metrics import log_loss, roc_auc_score
 
-from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import LAST
-from mtfed.learning.directive import get_directive
 from mtfed.learning.state import read_state
 from tests.learning import linear_sites
 from tests.learning.cohort import VALUE_CHANNELS
@@ -24,6 +22,7 @@ from tests.learning.linear_sites import (
     define_value,
     finish_cycle,
     predict_means,
+    split_subjects,
 )
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -94,9 +93,7 @@ def test_a_task_whose_labels_are_corrected_is_no_longer_held_back_as_weak(tmp_pa
     )
     finish_cycle(federation)
     for seed in range(2):
-        federation.set_dataset(
-            f"site-{seed:02}", SiteDataset.split_at(create_rows(2000, labels, seed=seed), 2000)
-        )
+        federation.set_dataset(f"site-{seed:02}", split_subjects(create_rows(2000, labels, seed=seed)))
     federation.retraining_count += 1
     finish_cycle(federation)
     assert compute_skill(federation, "days", create_rows(6000, labels, seed=1000)) > 0.5
@@ -119,9 +116,8 @@ def test_a_migration_during_the_first_cycle_keeps_the_skill_of_a_rare_and_a_weak
     manifest = create_migrated_version(federation, tmp_path)[0]
     federation.manifest = replace(manifest, model_hash=parent.model_hash, specification=parent.specification)
     federation._optimizer_state = None
-    for _ in range(3):
-        federation.run_round()
-        np.testing.assert_array_less(expected - 0.005, compute_skills())
+    finish_cycle(federation)
+    np.testing.assert_array_less(expected - 0.005, compute_skills())
 
 
 def test_further_cycles_on_unchanged_data_keep_the_score(tmp_path):
@@ -180,11 +176,10 @@ def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):
     for dataset in datasets:
         dataset.labels["sepsis"][np.arange(dataset.row_count) % 30 < 24] = 0
     federation = create_federation(tmp_path, {"sepsis": BINARY}, datasets)
-    for _ in range(5):
-        federation.run_round()
-    assert (
-        get_directive(federation.open_round()).step_factor > 0.15
-    )  # It is 0.04 if a subject counts as one row.
+    finish_cycle(federation)
+    holdout = create_rows(5000, {"sepsis": define_outcome(-2.5, 0)}, seed=1000)
+    risks = predict_means(federation, "sepsis", holdout)
+    assert roc_auc_score(holdout.labels["sepsis"], risks) > 0.7  # The true risk has 0.75.
 
 
 def test_a_label_without_any_signal_ends_level_with_a_constant(tmp_path):
@@ -237,7 +232,6 @@ def test_the_noise_in_the_embedding_norm_does_not_replace_a_head_by_its_training
         assert max(norms[2:]) < 2.5 * min(norms[2:])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a chance fit passes for a signal")
 def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_sample(tmp_path):
     labels = {"days": draw_weak_value}
     for seed in range(6):
@@ -247,7 +241,6 @@ def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_samp
         assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the encoder also fits the other codes")
 def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regression(tmp_path, monkeypatch):
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 200)
     labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
@@ -260,7 +253,6 @@ def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regress
     assert compute_skill(federation, "days", holdout) > expected - 0.03
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cycles' fixed point is a closer fit")
 def test_many_cycles_on_unchanged_data_keep_the_score_of_a_small_federation(tmp_path):
     labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
     datasets = [create_rows(count, labels, seed=count) for count in (1400, 300)]
@@ -281,7 +273,7 @@ def draw_square(values, generator):
     return ((values[:, 0] ** 2 - 1) / 2**0.5 + 0.5 * generator.normal(size=len(values))) / 1.118
 
 
-def test_cross_validation_does_not_let_hundreds_of_codes_separate_a_strong_outcome(tmp_path, monkeypatch):
+def test_hundreds_of_codes_do_not_make_a_strong_outcome_overconfident(tmp_path, monkeypatch):
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 400)
     labels = {"death": draw_strong_outcome}
     datasets = [create_rows(1350, labels, seed=seed) for seed in range(2)]
@@ -299,8 +291,10 @@ def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_tra
     datasets = [create_rows(600, labels, seed=seed) for seed in range(5)]
     federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY) | {"level": REGRESSION}, datasets)
     finish_cycle(federation)
-    states = [record.head for record in federation.state.tasks.values()]
-    assert min(state.cross_validation.confirmed_fraction for state in states) > 0.9
+    holdout = create_rows(20_000, labels, seed=1000)
+    tasks = [task for task in labels if task != "level"]
+    scores = [roc_auc_score(holdout.labels[task], predict_means(federation, task, holdout)) for task in tasks]
+    assert np.mean(scores) > 0.65, scores  # The true risk has 0.73.
 
 
 def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypatch):
@@ -321,4 +315,4 @@ def test_several_labels_without_any_signal_end_level_with_a_constant(tmp_path, m
     federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY), datasets)
     finish_cycle(federation)
     holdout = create_rows(3000, labels, seed=1000)
-    assert np.mean([compute_skill(federation, task, holdout) for task in labels]) > -0.04
+    assert min(compute_skill(federation, task, holdout) for task in labels) > -0.01

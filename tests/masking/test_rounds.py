@@ -189,7 +189,8 @@ def test_the_standard_errors_of_an_unmasked_round_count_no_shared_noise(tmp_path
     total = create_statistics(federation.definition.layout.head_size)
 
     def add_terms(_site_id, result):
-        flatten_statistics(total)[:] += flatten_statistics(result.tasks["days"])
+        values = flatten_statistics(total)  # A result ends with the round's extra fields.
+        values += flatten_statistics(result.tasks["days"])[: len(values)]
         return result
 
     summary = federation.run_round(transform_result=add_terms).heads["days"].parent_validation

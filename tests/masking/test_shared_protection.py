@@ -214,7 +214,6 @@ def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(
 ):
     """The key holders enforce that even if the plan does not cap the large site's weight."""
     monkeypatch.setattr(planning, "cap_site_weights", lambda weights, _: weights)
-    monkeypatch.setattr(training_phase, "limit_task_weights", lambda weights, *_, **__: (weights, 1.0))
     federation = create_dominated_federation(tmp_path)
     plan = federation.open_round()
     assert len(plan.members) == 5 and plan.task_weights["common"] > 0.96

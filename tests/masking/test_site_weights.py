@@ -120,7 +120,7 @@ def test_a_cycle_of_withheld_rounds_is_incomplete_until_enough_sites_can_train(t
         return _describe_cycle(federation.state, settings).state
 
     federation.run_round(absent_sites={"site-1"})
-    for _ in range(18):
+    for _ in range(23):
         manifest = federation.run_round(absent_sites={"site-1"})
         assert get_state() != "converged"
         assert list_encoder_alerts(manifest)

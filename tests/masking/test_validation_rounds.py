@@ -86,7 +86,8 @@ def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(
     total = create_statistics(federation.definition.layout.head_size)
 
     def add_terms(_site_id, result):
-        flatten_statistics(total)[:] += flatten_statistics(result.tasks["days"])
+        values = flatten_statistics(total)  # A result ends with the round's extra fields.
+        values += flatten_statistics(result.tasks["days"])[: len(values)]
         return result
 
     stated_error = (

@@ -1,19 +1,17 @@
 """Rounds of sites that have a privacy budget. tests/site/test_privacy_budget.py checks the bound itself."""
 
-import itertools
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.evidence import OFFSET_FACTORS
 from mtfed.model.evaluation import evaluate_model
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.tasks.statistics import NOISE_SCALE, compute_noise_scale, flatten_statistics
+from tests.aggregation.directives import replace_directive
 from tests.model.training_setup import TASKS, create_dataset, define_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -58,8 +56,9 @@ def test_a_validation_round_spends_nothing_and_sends_zeros(tmp_path):
         results.append(result)
         return result
 
-    for code in (None, None, plan.code):  # The last one would be declined without a budget.
-        federation.create_payload(replace(plan, code=code), "site-0", transform_result=record_result)
+    validation_plan = replace_directive(replace(plan, code=None), extra_fields={}, path_states={})
+    for item in (validation_plan, validation_plan, plan):  # The last one would be declined without a budget.
+        federation.create_payload(item, "site-0", transform_result=record_result)
     assert [flatten_statistics(result.tasks["level"]).any() for result in results] == [False, False, True]
 
 
@@ -85,22 +84,6 @@ def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon, 
         )
     expected = NOISE_SCALE if has_exact_sites else np.mean(scales)
     assert np.std(gradients[0] - gradients[1]) / 2**0.5 == pytest.approx(expected, rel=0.1)
-
-
-def test_a_budget_leaves_only_a_share_of_noise_in_the_cross_validation_sums(tmp_path):
-    federation = create_federation(tmp_path, [8] * 6, subject_count=1000, round_count=8)
-    plan, sums = federation.open_round(), []
-
-    def record_sums(site_id, result):
-        sums.extend(flatten_statistics(terms["cross_validation"]) for terms in result.tasks.values())
-        return result
-
-    plan = replace(plan, masking=None, noise_site_counts=dict.fromkeys(TASKS, 1))
-    for number, site_id in itertools.product((1, 2, 3), plan.members):
-        federation.create_payload(replace(plan, round_number=number), site_id, transform_result=record_sums)
-    values = np.reshape(sums, (3, -1, len(OFFSET_FACTORS))) / NOISE_SCALE
-    assert np.sqrt(values.var(0, ddof=1).mean()) == pytest.approx(1, rel=0.25)
-    assert np.sqrt(np.square(values / np.hypot(OFFSET_FACTORS, 1)).mean()) == pytest.approx(1, rel=0.25)
 
 
 def test_a_delta_is_projected_into_a_hashed_subspace(tmp_path):

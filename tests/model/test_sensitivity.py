@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.training.cross_validation import compute_cross_validation_sums
-from mtfed.model.training.sampling import RowSampler
+from mtfed.learning.directive import get_directive
+from mtfed.model.training.trainer import SUM_FUNCTIONS
 from mtfed.protocol.learning import TaskState
-from mtfed.tasks.statistics import NOISE_SCALE, SUBJECT_BOUND, flatten_statistics
+from mtfed.tasks.statistics import SUBJECT_BOUND
+from mtfed.updates.assignments import create_assignment
+from tests.learning import linear_sites
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -46,55 +48,7 @@ def compute_terms(tmp_path):
     return compute
 
 
-def test_averaging_rounds_and_restarts_leaves_noise_in_the_cross_validation_sums(compute_terms):
-    def compute_sums(dataset, **options):
-        return flatten_statistics(compute_terms(dataset, "level", **options)["cross_validation"])
-
-    errors = []
-    for seed in range(30):
-        dataset = create_dataset(40 + seed, seed)
-        dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 2)
-        sums = [compute_sums(dataset, has_noise=True, round_number=number) for number in range(1, 11)]
-        errors.append(np.mean(sums, axis=0) - compute_sums(dataset))
-    np.testing.assert_allclose(np.std(errors, axis=0) / NOISE_SCALE, [2, 1, 1], rtol=0.35)
-
-
-def test_a_subject_with_extreme_values_moves_the_covariance_by_at_most_half_of_its_offset(compute_terms):
-    for seed in range(4):
-        dataset, covariances = create_dataset(200, seed), []
-        for value in (0, 5, -5):
-            dataset.features[dataset.labels["days"].argmax()] = value
-            covariances.append(float(compute_terms(dataset, "days")["cross_validation"]["covariance_sum"]))
-        assert covariances[1:] == pytest.approx(2 * covariances[:1], abs=NOISE_SCALE)
-
-
-class IdentityPermutationGenerator(np.random.Generator):
-    """Removing the last subject leaves the other subjects' folds unchanged."""
-
-    def permutation(self, subject_count):
-        return np.arange(subject_count)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a subject can reverse other folds' predictors")
-def test_a_subject_moves_the_covariance_of_one_feature_without_signal_by_at_most_half_of_its_offset():
-    def compute_covariance(dataset):
-        return compute_cross_validation_sums(
-            RowSampler(dataset),
-            dataset.features[:, :1, :1],
-            "days",
-            generator=IdentityPermutationGenerator(np.random.PCG64(0)),
-            minimum_subject_count=11,
-            report_progress=lambda: None,
-        )[0]
-
-    changes = [
-        abs(compute_covariance(dataset) - compute_covariance(dataset.select_rows(slice(-1))))
-        for dataset in (create_dataset(400, seed) for seed in range(400))
-    ]
-    assert max(changes) <= NOISE_SCALE
-
-
-def test_top_coding_does_not_spread_an_outlier_beyond_the_bound_of_one_subject(compute_terms):
+def test_an_outlier_among_parallel_gradients_moves_a_head_by_at_most_the_subject_bound(compute_terms):
     dataset = create_dataset(72)
     dataset.features[:] = dataset.features[0]  # The gradients are then parallel.
     dataset.labels["days"][:] = np.r_[140, 45 + np.arange(12) / 10, np.full(59, 40)]
@@ -105,8 +59,7 @@ def test_top_coding_does_not_spread_an_outlier_beyond_the_bound_of_one_subject(c
     assert np.linalg.norm(with_outlier - without_outlier) <= SUBJECT_BOUND
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a subject moves the level of 11 errors")
-def test_removing_one_of_11_outliers_moves_a_top_coded_head_by_at_most_the_subject_bound(compute_terms):
+def test_removing_one_of_11_outliers_moves_a_head_by_at_most_the_subject_bound(compute_terms):
     dataset = create_dataset(72)
     dataset.labels["days"][:] = np.r_[60 + np.arange(11) / 10, np.linspace(38, 42, 61)]
     with_subject, without_subject = (
@@ -133,3 +86,36 @@ def test_the_noise_of_the_squared_errors_covers_one_subject(
     change = compute_sum(dataset) - compute_sum(dataset.select_rows(slice(row_count, None)))
     sums = [compute_sum(dataset, has_noise=True, round_number=number) for number in range(1, 41)]
     assert abs(change) < 0.7 * np.std(sums)
+
+
+def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_its_bound(tmp_path):
+    """It covers the linear path's sums and the finishing sums, of a training and of a validation subject."""
+    labels = {"death": linear_sites.define_outcome(-1, 0), "days": linear_sites.define_value(1)}
+    tasks = {"death": linear_sites.BINARY, "days": linear_sites.REGRESSION}
+    datasets = [linear_sites.create_rows(150, labels, seed=seed, rows_per_subject=3) for seed in range(2)]
+    federation, fields = linear_sites.create_federation(tmp_path, tasks, datasets), set()
+    rows = linear_sites.create_rows(150, labels, seed=0, rows_per_subject=3)
+    rows.subject_ids[:60], rows.features[:60] = -1, 5 * np.sign(rows.features[:60])
+    rows.labels["days"][:60], rows.labels["death"][:60] = 15, 1
+    training, validation = rows.select_rows(slice(60, 400)), rows.select_rows(slice(400, None))
+    sites = [
+        SiteDataset(training, validation),
+        SiteDataset(rows.select_rows(slice(400)), validation),
+        SiteDataset(training, rows.select_rows(np.r_[:60, 400:450])),
+    ]
+    trainers = [create_trainer(federation.definition, site, minimum_subject_count=11) for site in sites]
+    while not get_directive(plan := federation.open_round()).cycle.has_ended:
+        directive = create_assignment(plan, "site-00", seconds_remaining=1).directive
+        inputs = create_round(federation.model, directive, is_masked=True)
+        contexts = (trainer._create_context(inputs) for trainer in trainers)
+        sums = ([item for compute in SUM_FUNCTIONS for item in compute(context)] for context in contexts)
+        for without_subject, *with_subject in zip(*sums, strict=True):
+            changes = [
+                np.linalg.norm(item.sum_terms() - without_subject.sum_terms()) for item in with_subject
+            ]
+            assert max(changes) <= 1.001 * without_subject.bound, (plan.round_number, without_subject.field)
+            fields.update([without_subject.field] if max(changes) > 0.4 * without_subject.bound else [])
+        federation.commit_round(
+            plan, {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
+        )
+    assert len(fields) == 7

@@ -9,7 +9,7 @@ import torch
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.sampling import RowSampler
-from mtfed.model.training.targets import compute_targets
+from mtfed.model.training.targets import compute_encoder_targets
 from mtfed.site.configuration import Policy
 from mtfed.site.rounds.admission import admit_tasks
 from mtfed.tasks.statistics import NOISE_SCALE, flatten_statistics
@@ -111,13 +111,12 @@ def test_clipping_keeps_the_prevalence_of_a_binary_task(tmp_path):
     dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 10)
     # 6 subjects are positive in 10 rows, and 20 in one.
     dataset.labels["level"][:] = (dataset.subject_ids < 6) | np.isin(np.arange(600), np.arange(60, 260, 10))
-    exact, clipped = (train_with_minimum(tmp_path, dataset, minimum)[1].tasks["level"] for minimum in (0, 11))
-    assert clipped["squared_error_sum"] < exact["squared_error_sum"]
-    sampler = RowSampler(dataset, HEAD_SUBJECT_LIMIT)
-    sample = sampler.draw_head_sample({"level": 1}, np.random.default_rng(0), 11)
-    targets = compute_targets(
-        sampler, define_federation(tmp_path)[1], create_directive(["level"]), sample, None, 11
-    )
+    definition, model = define_federation(tmp_path)
+    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 600), minimum_subject_count=11)
+    context = trainer._create_context(create_round(model, create_directive(["level"])))
+    sample = context.sampler.draw_head_sample({"level": 1}, np.random.default_rng(0), 11)
+    targets = compute_encoder_targets(context, sample, None)
+    assert targets[dataset.subject_ids[sample.rows] < 6].max() < 0.9
     assert np.average(targets[:, 0], weights=sample.weights[:, 0]) == pytest.approx(
         np.average(dataset.labels["level"][sample.rows], weights=sample.weights[:, 0]), rel=0.01
     )
@@ -171,14 +170,6 @@ def test_the_sites_shares_of_a_heads_noise_add_up_to_the_noise_scale(tmp_path, s
         flatten_statistics(noisy[task]["head"]) - flatten_statistics(exact[task]["head"]) for task in TASKS
     ]
     assert np.std(noise) * site_count**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
-
-
-def test_the_cross_validation_sums_have_the_noise_of_a_head_in_every_round(tmp_path):
-    definition, model = define_federation(tmp_path)
-    trainer = create_trainer(definition, minimum_subject_count=11)
-    results = [train_round(trainer, model, round_number=number) for number in range(1, 13)]
-    sums = [[flatten_statistics(item.tasks[task]["cross_validation"]) for task in TASKS] for item in results]
-    np.testing.assert_allclose(np.sqrt(np.var(sums, axis=0, ddof=1).mean(0)), NOISE_SCALE, rtol=0.3)
 
 
 def test_a_regression_outlier_is_limited_under_masks(tmp_path):

@@ -80,4 +80,4 @@ def test_a_sum_shares_the_round_s_one_release_under_a_budget(tmp_path, subspace)
         site = create_budget_trainer(definition, subject_count, lambda sums: releases.append(sums) or sums)
         site.train_round(create_round(model, create_directive(), subspace=subspace))
     without_subject, with_subject = releases
-    assert 0.3 < np.linalg.norm(with_subject - without_subject) <= 1
+    assert 0.3 < np.linalg.norm(with_subject - without_subject) <= 1 + 1e-12

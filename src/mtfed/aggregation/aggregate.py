@@ -194,7 +194,9 @@ def _create_head_record(
     if task in step.changed_heads:
         changed_version = record.changed_version if model.challenger else plan.base_version + 1
         return replace(record, changed_version=changed_version, lending_tasks=step.changed_heads[task])
-    return replace(record, is_converged=get_directive(plan).cycle.has_ended or UNSET)
+    if not get_directive(plan).cycle.has_ended:
+        return record
+    return replace(record, is_converged=True, lacks_evidence=model.is_constant(task) or UNSET)
 
 
 def _complete_state(

@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector
 from mtfed.codec.hash_stream import read_hash_stream
-from mtfed.codec.heads import OutputCounts, get_head_shape, list_output_counts, read_heads
+from mtfed.codec.heads import OutputCounts, get_head_shape, list_output_counts, read_heads, split_head
 from mtfed.codec.linear_paths import encode_paths, read_paths
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, hash_bytes
 from mtfed.protocol.definition import Layout, ModelSpecification
@@ -59,6 +59,12 @@ class Model:
     @property
     def has_training_state(self) -> bool:
         return bool(self.training_heads or self.pending_change or self.challenger)
+
+    def is_constant(self, task: str) -> bool:
+        """Return whether the task has a head that gives all rows the same outputs."""
+        return task in self.heads and not (
+            split_head(self.heads[task]).weights.any() or task in self.linear_paths
+        )
 
     def remove_heads(self, tasks: Collection[str]) -> "Model":
         def select_heads(heads: Mapping[str, Vector]) -> dict[str, Vector]:

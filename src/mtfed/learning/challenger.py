@@ -13,7 +13,7 @@ from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
 from mtfed.learning.training_phase import create_frozen_directive
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
-from mtfed.protocol.learning import CycleReason, TrainingDirective
+from mtfed.protocol.learning import CycleReason, ExtraFields, TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import PairedGain
 from mtfed.tasks.comparison import FIELD_NAME, TERM_WEIGHTS, compute_difference_bound, estimate_gain
@@ -132,7 +132,7 @@ class ComparisonPhase:
         return replace(create_frozen_directive(state, context), extra_fields=fields)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
-        state, tasks = get_state(plan), directive.extra_fields
+        state, tasks = get_state(plan), _list_compared_tasks(directive.extra_fields)
         return replace(
             directive,
             task_states={task: state.get_task(task) for task in tasks},
@@ -207,8 +207,13 @@ def _estimate_gains(state: LearnerState, sealed: SealedRound) -> dict[str, Paire
             squared_error=_get_squared_error(state, task),
             noise_ratio=len(sealed.task_sites[task]) / plan.noise_site_counts[task],
         )
-        for task in get_directive(plan).extra_fields.keys() & sealed.sums.tasks.keys()
+        for task in _list_compared_tasks(get_directive(plan).extra_fields)
+        if task in sealed.sums.tasks
     }
+
+
+def _list_compared_tasks(extra_fields: ExtraFields) -> list[str]:
+    return [task for task, fields in extra_fields.items() if FIELD_NAME in fields]
 
 
 def _get_squared_error(state: LearnerState, task: str) -> float:

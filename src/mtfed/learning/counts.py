@@ -1,11 +1,15 @@
 """The sites' registered label counts, lowered to what the sums of training rounds have confirmed."""
 
+import math
 from collections.abc import Iterable, Mapping
 
 from mtfed.learning.directive import get_state
 from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks.statistics import NOISE_RATIO
 
+_MINIMUM_NOISE_VARIANCE = 0.1
+"""Noise also damps the steps that follow from a sum, so one without any counts as having this much."""
 _TOLERATED_COUNT_RATIO = 1.1
 """A site's data can shrink between a plan and its update."""
 
@@ -18,6 +22,18 @@ def list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> 
         for site_id, member in members.items()
         if task in member.label_counts
     }
+
+
+def compute_noise_ratio(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> float:
+    """Return the standard deviation of the noise of `site_ids` in a sum of `task`, over the sum's bound."""
+    counts = {
+        "all": plan.reporting_site_counts,
+        "training": plan.noise_site_counts,
+        "budget": plan.noise_site_counts,
+    }
+    scopes = (plan.members[site_id].noise_scope for site_id in site_ids)
+    variance = math.fsum(1 / counts[scope][task] for scope in scopes if scope != "none")
+    return NOISE_RATIO * math.sqrt(max(variance, _MINIMUM_NOISE_VARIANCE))
 
 
 def limit_counts(counts: Mapping[str, int], limits: Mapping[str, int]) -> dict[str, int]:

@@ -4,6 +4,7 @@ import functools
 
 from mtfed.learning.state import Cycle, LearnerState
 from mtfed.protocol.base import Fraction, Name, NonNegative, Positive, Struct, decode
+from mtfed.protocol.finishing import PathState
 from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.learning import ExtraFields
 from mtfed.protocol.rounds import RoundPlan
@@ -17,6 +18,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     extra_fields: ExtraFields = {}
     label_checks: dict[Name, LabelCheck] = {}
     """`aggregation` adds them."""
+    path_states: dict[Name, PathState] = {}
+    """The linear paths that the round trains."""
     task_weights: dict[Name, NonNegative]
     """Each task's weight in the encoder's loss."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
@@ -25,12 +28,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     """For each task that has labels: about its positives, if they are rare."""
     rate: Fraction = 1.0
     """The fraction of the full learning rate."""
-    step_factor: Fraction = 1.0
-    """A further factor on the encoder's step, below 1 if a task has too little signal for its weight."""
     weight_decay: Fraction = 0.0
     """The fraction of each of the encoder's matrices that the round removes."""
-    input_decay: Fraction = 0.0
-    """The further fraction that it removes of a built-in encoder's `INPUT_TENSOR`."""
     hashed_gain: Positive = 1.0
     """The factor on the step of each hashed matrix."""
     whitening_damping: NonNegative = 1.0

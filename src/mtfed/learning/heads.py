@@ -12,7 +12,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import Model, Vector, get_head, get_training_head
@@ -25,7 +24,6 @@ from mtfed.learning.linear_algebra import (
     multiply_arrays,
     orthonormalize_vectors,
 )
-from mtfed.learning.saturation import compute_excess_drift, compute_excess_scale
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import TaskState
@@ -51,15 +49,17 @@ _HALF_KEPT_EVENT_COUNT = 100
 """With this many events, a new head has half the weights of its training head."""
 _MINIMUM_SQUARED_ERROR = 1e-4
 """The sites divide by a task's squared error, so it must be positive."""
+_MINIMUM_ERROR_FRACTION = 0.4
+"""Of an outcome's `label_variance`. The squared error counts its events, and so sets its weight and its
+noise. Neither must vanish when the encoder separates the classes."""
 _DAMPING = 0.03
 """The addition to the Hessian's diagonal, relative to its mean eigenvalue."""
 _NOISE_DAMPING = 2.0
-"""A further addition, relative to the noise in the gradient. It grows as a weak signal narrows the prior, so
-that the head still averages its noise over as many rounds."""
+"""A further addition, relative to the noise in the gradient."""
 _TRACE_FRACTION = 0.25
 """Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
 _MEAN_SHRINKAGE = 1.5
-_HALF_GAIN_ABSENT_FRACTION = 0.03
+HALF_GAIN_ABSENT_FRACTION = 0.03
 """With this fraction of the subjects absent, a bias keeps half of its gain beyond the head's rate."""
 _OMITTED_ERROR_VARIANCE = 0.005
 """The expected square of the part of a bias's error that `omitted_error` has."""
@@ -205,7 +205,9 @@ def _update_head(
     head: Vector | Doubles = get_head(layout, parent, task)
     prior = create_prior(layout, plan, parent, task)
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
+    squared_error = max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR)
     if state.warmup_round_count:
+        state = replace(state, label_variance=min(state.label_variance or math.inf, squared_error))
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
         kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
         mean_output = (get_state(plan).embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
@@ -214,49 +216,32 @@ def _update_head(
         )
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and has_norm:  # Else the terms had provisional units.
-        step, output_variance, signal = _compute_step(
+        step, output_variance = _compute_step(
             plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
         )
-        head = _move_head(plan, task, head.astype(np.float64), step, terms, delivered_fraction)
+        head = head + compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
+        head[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
-        if create_task_type(settings).is_continuous:
-            signal /= get_state(plan).squared_errors.get(task, 1)
-        signal = signal if state.signal is UNSET else (state.signal + signal) / 2
-        state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
+        state = replace(state, steps=steps, output_variance=output_variance)
     elif not state.steps and (cycle := get_state(plan).cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if training_head[:-1].any() else head
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
     mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
-    training_head[-1] -= compute_excess_drift(training_head, head.astype(np.float64), mean_embedding)
+    state = replace(
+        state, output_mean=compute_dot(mean_embedding, head[:-1].astype(np.float64)) + float(head[-1])
+    )
+    if not create_task_type(settings).is_continuous:
+        squared_error = max(squared_error, _MINIMUM_ERROR_FRACTION * state.label_variance)
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),
         state=replace(state, row_ratio=max(float(terms["row_count"]) / subject_count, 1.0)),
-        squared_error=max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR),
+        squared_error=squared_error,
         lending_tasks=prior.lending_tasks,
     )
-
-
-def _move_head(
-    plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: TaskStatistics, delivered_fraction: float
-) -> Doubles:
-    """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
-    settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
-    change = compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
-    change[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
-    if not create_task_type(settings).is_continuous:
-        shrinkage = delivered_fraction * compute_excess_scale(
-            head,
-            terms,
-            embedding_norm=get_state(plan).embedding_norm or 1,
-            gain=math.sqrt(state.row_ratio) / (state.unit_factor or 1),  # A cube root is not bit-exact.
-        )
-        if shrinkage > _measure_shrinkage(change[:-1], head[:-1]):
-            return (1 - shrinkage) * head
-    return head + change
 
 
 def _compute_step(
@@ -267,8 +252,8 @@ def _compute_step(
     task_terms: TaskStatistics,
     prior: Prior,
     pooled_mean: Doubles,
-) -> tuple[Doubles, float, float]:
-    """Return a step that keeps the mean output, the outputs' variance, and their covariance with labels."""
+) -> tuple[Doubles, float]:
+    """Return a step that keeps the mean output, and the outputs' variance."""
     state, size = get_state(plan), len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
     error_unit, curvature_unit = create_task_type(plan.settings.tasks[task]).get_units(
@@ -287,17 +272,14 @@ def _compute_step(
     # Eliminating the bias centers the embeddings at that mean.
     bias_gradient = error_unit * float(terms["gradient"][-1]) / BIAS_INPUT
     gradient = error_unit * terms["gradient"][:-1] - mean * bias_gradient
-    residual_covariance = -compute_dot(weights, gradient) / curvature
     gradient += prior.apply_precision(weights - prior.mean)
     probed_mean, probed_gradient = multiply_arrays(probes, mean), multiply_arrays(probes, gradient)
     hessian = curvature_unit * (terms["probe_curvatures"] + terms["probe_curvatures"].T) / 2
     is_used = probes.any(axis=1)
     hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
-    # The first probe is the head. Clipping would turn the noise of its curvature into a signal.
-    covariance = compute_dot(weights, weights) * float(hessian[0, 0]) / curvature + residual_covariance
     hessian = clip_eigenvalues(hessian)
 
-    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit / prior.signal_factor
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit
     damped = (
         hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
     )
@@ -312,7 +294,7 @@ def _compute_step(
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
-    return np.append(step / norm, -compute_dot(mean, step)), output_variance, covariance
+    return np.append(step / norm, -compute_dot(mean, step)), output_variance
 
 
 def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float) -> float:
@@ -330,7 +312,7 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     rate = compute_head_rate(settings, get_directive(plan).rate)
     gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
     # An absent site can have most of the positives, so the error may be that of the absence.
-    absence = (1 - delivered_fraction) / _HALF_GAIN_ABSENT_FRACTION
+    absence = (1 - delivered_fraction) / HALF_GAIN_ABSENT_FRACTION
     gain = min(gain, rate) + max(gain - rate, 0) / (1 + absence * absence)
     return -delivered_fraction * gain * error
 

@@ -16,6 +16,7 @@ from mtfed.learning.challenger import (
 )
 from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.optimizer import create_optimizer
 from mtfed.learning.schedule import FINE_TUNING_PEAK_RATE, RESTART_PEAK_RATE, compute_annealed_peak
@@ -77,7 +78,13 @@ class CycleLearner:
 
 def create_learner(optimizer_factory: OptimizerFactory = create_optimizer) -> CycleLearner:
     return CycleLearner(
-        (StartPhase(), TrainingPhase(optimizer_factory), ComparisonPhase(), ValidationPhase())
+        (
+            StartPhase(),
+            TrainingPhase(optimizer_factory),
+            FinishingPhase(),
+            ComparisonPhase(),
+            ValidationPhase(),
+        )
     )
 
 

@@ -87,3 +87,27 @@ def clip_eigenvalues(matrix: Doubles) -> Doubles:
     for _ in range(_SIGN_ITERATION_COUNT):  # The Newton-Schulz iteration for the matrix sign function.
         sign = 1.5 * sign - 0.5 * multiply_arrays(sign, sign, sign)
     return (matrix + multiply_arrays(sign, matrix)) / 2
+
+
+def sum_rows(values: Doubles) -> Doubles:
+    """Add up the first axis in index order."""
+    sums: Doubles = np.cumsum(values, axis=0)[-1]
+    return sums
+
+
+def approximate_exponential(exponents: Doubles) -> Doubles:
+    """Return about `exp(exponents)` for `exponents` of at most 0, by repeated squaring."""
+    values = 1 + np.maximum(exponents, -64) / 1024
+    for _ in range(10):
+        values = values * values
+    return values
+
+
+def factorize_matrix(matrix: Doubles, minimum_diagonal: float) -> Doubles:
+    """Return the lower Cholesky factor of a small symmetric matrix, with a floor on its diagonal."""
+    factor = np.zeros_like(matrix)
+    for index in range(len(matrix)):
+        column = matrix[index:, index] - multiply_arrays(factor[index:], factor[index])
+        column[0] = max(column[0], minimum_diagonal * minimum_diagonal)
+        factor[index:, index] = column / math.sqrt(column[0])
+    return factor

@@ -22,7 +22,6 @@ from mtfed.learning.whitening import whiten_step
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout, Subspace
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
-from mtfed.protocol.masking import INPUT_TENSOR
 from mtfed.protocol.rounds import RoundPlan
 
 _FIRST_RADIUS = 0.08
@@ -37,8 +36,6 @@ _MINIMUM_WHITENED_FRACTION = 0.01
 """A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
 """The norm that the decay removes from a matrix is at most this multiple of its step's norm."""
-_INPUT_DECAY_TO_STEP_RATIO = 3.0
-"""That multiple for the further decay of `INPUT_TENSOR`."""
 
 
 @dataclass(kw_only=True)
@@ -64,7 +61,7 @@ class Transform(Protocol):
 
 
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
-    settings, rate = plan.settings.aggregation, get_directive(plan).rate * get_directive(plan).step_factor
+    settings, rate = plan.settings.aggregation, get_directive(plan).rate
     return [
         TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(get_state(plan).squared_errors)),
         NesterovMomentum(settings.momentum, learning_rate=rate),
@@ -74,7 +71,7 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
             fraction=get_directive(plan).rate * get_directive(plan).rate,
             damping=get_directive(plan).whitening_damping,
         ),
-        WeightDecay(get_directive(plan).weight_decay, input_fraction=get_directive(plan).input_decay),
+        WeightDecay(get_directive(plan).weight_decay),
     ]
 
 
@@ -246,8 +243,6 @@ class WeightDecay(Transform):
     """
 
     fraction: float
-    input_fraction: float = 0.0
-    """`INPUT_TENSOR` then also loses this fraction."""
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
@@ -255,6 +250,3 @@ class WeightDecay(Transform):
             if tensor.is_quantized and parent is not None and (parent_energy := sum_squares(parent)):
                 relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
                 step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)
-                if tensor.name == INPUT_TENSOR:
-                    limit = _INPUT_DECAY_TO_STEP_RATIO * relative_step
-                    step.parent_factors[index] *= 1 - min(self.input_fraction, limit)

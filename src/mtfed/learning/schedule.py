@@ -36,15 +36,6 @@ _WHITENING_DAMPING = 0.3
 """The damping at a data factor of 1, relative to the mean eigenvalue."""
 _MAXIMUM_DECAY = 0.27
 """A stronger decay erases the features of a rare task."""
-_INPUT_DECAY_GAIN = 250
-"""Like `_DECAY_GAIN`, for the input matrix's further decay at its full strength."""
-_MAXIMUM_INPUT_DECAY = 0.25
-_MAXIMUM_STALE_INPUT_DECAY = 0.05
-"""Only its anchor restores the features of a stale head."""
-_UNPENALIZED_CODE_COUNT = 40
-"""The ordinary decay suffices for this many codes."""
-_CODES_PER_EVENT_RANGE = (0.02, 0.08)
-"""The input decay rises from 0 to its full strength over this range of the further codes per event."""
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _MAXIMUM_NOISE_FACTOR = 10
@@ -88,15 +79,8 @@ def record_training_round(
         fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
     offline_sites = {*cycle.offline_sites, *plan.offline_sites}
     slow_sites = set(cycle.slow_sites if cycle.rate_sum else plan.members)
-    # A comparison tests a challenger's heads, so missing just the last round does not count against them.
-    is_compared = get_directive(plan).state.incumbent is not None
     return replace(
         cycle,
-        outdated_tasks=tuple(
-            task
-            for task, lag in sorted(head_lags.items())
-            if lag > _MAXIMUM_HEAD_LAG * cycle.peak_rate or not (is_compared or task in delivered_counts)
-        ),
         offline_sites=tuple(sorted(offline_sites)),
         slow_sites=tuple(sorted(slow_sites.difference(offline_sites, *task_sites.values()))),
         rate_sum=rate_sum,
@@ -104,6 +88,11 @@ def record_training_round(
         fitted_counts=fitted_counts,
         head_lags=head_lags,
     )
+
+
+def list_lagging_tasks(cycle: Cycle) -> set[str]:
+    """Return the tasks whose head has returned too late to follow the encoder's earlier steps."""
+    return {task for task, lag in cycle.head_lags.items() if lag > _MAXIMUM_HEAD_LAG * cycle.peak_rate}
 
 
 def is_training_complete(cycle: Cycle, base_version: int, event_count: float) -> bool:
@@ -123,14 +112,14 @@ def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
     return cycle.peak_rate * small_data_factor * warmup * _compute_annealing(age, event_count)
 
 
-def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float, step_factor: float) -> float:
+def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float) -> float:
     """Return the multiple of `compute_noise_variances` that the round on `base_version` has.
 
     It is the inverse of the rate. As the rate falls, the sums drift too little to hide an absent site, and
     noise hardly moves the model.
     """
     rate = cycle.peak_rate * _compute_annealing(base_version + 1 - cycle.base_version, event_count)
-    return 1 / max(rate * step_factor, 1 / _MAXIMUM_NOISE_FACTOR)
+    return 1 / max(rate, 1 / _MAXIMUM_NOISE_FACTOR)
 
 
 def compute_weight_decay(
@@ -143,21 +132,6 @@ def compute_weight_decay(
     """
     decay = _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2
     return rate * min(decay, _MAXIMUM_DECAY / max(peak_rate, RESTART_PEAK_RATE))
-
-
-def compute_input_decay(
-    settings: AggregationSettings, rate: float, event_count: float, *, code_count: int, has_stale_head: bool
-) -> float:
-    """Return the further fraction of the input matrix that a round at `rate` removes.
-
-    That matrix memorizes subjects in proportion to the codes per event, mostly at a low `rate`.
-    See journal/strong-outcome-memorized.md.
-    """
-    ratio = (code_count - _UNPENALIZED_CODE_COUNT) / event_count
-    onset_ratio, full_ratio = _CODES_PER_EVENT_RANGE
-    strength = min(max((ratio - onset_ratio) / (full_ratio - onset_ratio), 0.0), 1.0)
-    maximum = _MAXIMUM_STALE_INPUT_DECAY if has_stale_head else _MAXIMUM_INPUT_DECAY
-    return min(_INPUT_DECAY_GAIN * settings.weight_decay * strength * rate, maximum)
 
 
 def compute_hashed_gain(event_count: float) -> float:

@@ -21,6 +21,7 @@ from mtfed.protocol.base import (
     encode,
 )
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.finishing import FinishingState, PathState
 from mtfed.protocol.label_checks import LabelReference
 from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import Manifest
@@ -98,6 +99,11 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """The members that were down in any of them."""
     slow_sites: tuple[Name, ...] = ()
     """The other members that missed all of them."""
+
+    # The finishing rounds:
+    finishing_round_count: Count = 0
+    unfitted_sites: tuple[Name, ...] = ()
+    """The members that have missed all of them."""
     outdated_tasks: tuple[Name, ...] = ()
     """See `HeadRecord.is_outdated`."""
 
@@ -112,8 +118,9 @@ class Cycle(Struct, frozen=True, kw_only=True):
 
     @property
     def is_encoder_incomplete(self) -> bool:
-        """Whether the cycle has ended with too many withheld rounds for the encoder to have converged."""
-        return self.has_ended and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
+        """Whether the training has ended with too many withheld rounds for the encoder to have converged."""
+        is_trained = self.has_ended or self.phase != "training"
+        return is_trained and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
 
 
 class TaskRecord(Struct, frozen=True, kw_only=True):
@@ -122,6 +129,9 @@ class TaskRecord(Struct, frozen=True, kw_only=True):
     head: TaskState = TaskState()
     squared_error: Positive | UnsetType = UNSET
     """The mean squared difference of the task's training head and its targets."""
+    path: PathState | UnsetType = UNSET
+    finishing: FinishingState | UnsetType = UNSET
+    """Both may be those of an earlier cycle."""
 
 
 class Incumbent(Struct, frozen=True, kw_only=True):
@@ -196,6 +206,19 @@ class LearnerState(Struct, frozen=True, kw_only=True):
 
     def get_task(self, task: str) -> TaskState:
         return self.get_record(task).head
+
+    def get_path(self, task: str) -> PathState | None:
+        """Return the state of the task's linear path, if the current cycle has trained one."""
+        path = self.get_record(task).path
+        return path if path and self.cycle and path.cycle_version == self.cycle.base_version else None
+
+    def get_finishing(self, task: str) -> FinishingState | None:
+        """Return the task's state after its finishing rounds of the current cycle, if it has had one."""
+        state = self.get_record(task).finishing
+        return state if state and self.cycle and state.cycle_version == self.cycle.base_version else None
+
+    def is_finished(self, task: str) -> bool:
+        return (state := self.get_finishing(task)) is not None and state.is_complete
 
     def replace_task_fields(self, name: str, values: Mapping[str, object]) -> "LearnerState":
         """Return a state in which the `TaskRecord` field `name` has `values`, which are by task."""

@@ -7,18 +7,16 @@ from dataclasses import dataclass
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.codec import derive_sign_seed, encode_step
+from mtfed.codec import amend_step, derive_sign_seed, encode_step
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.counts import list_subject_counts
-from mtfed.learning.directive import Directive, get_state
-from mtfed.learning.evidence import update_cross_validation
-from mtfed.learning.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
-from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head, list_idle_tasks
+from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.heads import FreshHead, measure_embedding_norm, update_heads
+from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head
 from mtfed.learning.optimizer import Transform, compute_encoder_step
+from mtfed.learning.path_rounds import advance_paths, plan_paths
 from mtfed.learning.schedule import (
-    RESTART_PEAK_RATE,
     compute_hashed_gain,
-    compute_input_decay,
     compute_noise_factor,
     compute_rate,
     compute_weight_decay,
@@ -33,20 +31,13 @@ from mtfed.learning.weights import (
     compute_noise_variances,
     compute_row_gain,
     compute_task_weights,
-    estimate_distinct_event_count,
     estimate_event_counts,
-    estimate_noise_fraction,
-    limit_task_weights,
 )
-from mtfed.protocol.definition import BUILTIN_ENCODERS
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 
 OptimizerFactory = Callable[[RoundPlan], Sequence[Transform]]
-
-_INPUT_DECAY_DELAY_ROUND_COUNT = 6
-"""A nonlinear signal grows from the random input weights in these rounds, which a decay would prevent."""
 
 
 @dataclass
@@ -62,10 +53,10 @@ class TrainingPhase:
             return None
         rate = compute_rate(cycle, base.version, event_count)
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
-        noise_strength *= compute_noise_factor(cycle, base.version, event_count, directive.step_factor)
+        noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         return replace(
-            directive,
+            plan_paths(directive, code_count=len(context.definition.features)),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
                 context.capped_totals, directive.event_counts, state, noise_strength
@@ -77,7 +68,6 @@ class TrainingPhase:
                 event_count,
                 peak_rate=cycle.peak_rate if can_relearn_features else 1,
             ),
-            input_decay=_plan_input_decay(directive, context, rate),
             hashed_gain=compute_hashed_gain(event_count),
             whitening_damping=compute_whitening_damping(event_count),
         )
@@ -85,7 +75,10 @@ class TrainingPhase:
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state = get_state(plan)
         task_states = {task: state.get_task(task) for task in directive.loss_weights}
-        return replace(directive, task_states=task_states)
+        path_states = {
+            task: path for task, path in get_directive(plan).path_states.items() if task in task_states
+        }
+        return replace(directive, task_states=task_states, path_states=path_states)
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         plan, sums = sealed.plan, sealed.sums
@@ -98,13 +91,14 @@ class TrainingPhase:
         }
         fresh_heads = update_heads(sealed.definition.layout, plan, sealed.parent, sums.tasks, step_fractions)
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
+        state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
         step = Step(
-            data=data,
+            data=amend_step(sealed.definition.layout, data, heads={}, linear_paths=paths),
             optimizer_state=optimizer_state,
             changed_heads={task: head.lending_tasks for task, head in fresh_heads.items()},
         )
         return step, replace(
-            _advance_tasks(state, sealed, fresh_heads, step_fractions),
+            state,
             cycle=record_training_round(
                 plan,
                 sealed.task_sites,
@@ -156,37 +150,8 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
         task: total * compute_row_gain(state.get_task(task).row_ratio) for task, total in totals.items()
     }
     exponent = context.settings.aggregation.task_weight_exponent
-    task_weights, step_factor = limit_task_weights(
-        compute_task_weights(effective_counts, event_counts, exponent, code_count=code_count),
-        estimate_event_counts(tasks, context.uncapped_totals, state.squared_errors),
-        state,
-        tasks=tasks,
-        idle_tasks=list_idle_tasks(context.base, state),
-        code_count=code_count,
-    )
-    return Directive(
-        state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0, step_factor=step_factor
-    )
-
-
-def _plan_input_decay(directive: Directive, context: PlanningContext, rate: float) -> float:
-    definition, tasks, totals = context.definition, context.settings.tasks, context.uncapped_totals
-    if definition.encoder not in BUILTIN_ENCODERS or definition.is_pretrained:
-        return 0.0
-    event_counts = estimate_event_counts(tasks, totals, directive.state.squared_errors)
-    decay = directive.step_factor * compute_input_decay(
-        context.settings.aggregation,
-        rate,
-        estimate_distinct_event_count(directive.task_weights, totals, event_counts),
-        code_count=len(definition.features),
-        has_stale_head=_has_stale_head(context.base, directive.state),
-    )
-    if directive.cycle.peak_rate <= RESTART_PEAK_RATE:
-        # At a lower rate the same decay is a stronger penalty, and a precise regression underfits.
-        noise_fraction = estimate_noise_fraction(tasks, directive.task_weights, directive.state)
-        return decay * (directive.step_factor * math.sqrt(noise_fraction))
-    age = context.base.version - directive.cycle.base_version
-    return 0.0 if age < _INPUT_DECAY_DELAY_ROUND_COUNT else decay
+    task_weights = compute_task_weights(effective_counts, event_counts, exponent, code_count=code_count)
+    return Directive(state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0)
 
 
 def _has_stale_head(base: Manifest, state: LearnerState) -> bool:
@@ -226,26 +191,10 @@ def _compute_step_fraction(
     return delivered_count / max(capped_count, min(registered_count, confirmed_count))
 
 
-def _advance_tasks(
-    state: LearnerState,
-    sealed: SealedRound,
-    fresh_heads: Mapping[str, FreshHead],
-    delivered_fractions: Mapping[str, float],
-) -> LearnerState:
+def _advance_tasks(state: LearnerState, fresh_heads: Mapping[str, FreshHead]) -> LearnerState:
     """Return `state` with what the next step of each of `fresh_heads` needs."""
-    records = {}
-    for task, head in fresh_heads.items():
-        cross_validation = update_cross_validation(
-            sealed.plan,
-            task,
-            head.state,
-            add_surplus_noise(sealed.plan, task, sealed.sums.tasks[task], delivered_fractions[task]),
-            delivered_fraction=delivered_fractions[task],
-            code_count=len(sealed.definition.features),
-        )
-        records[task] = replace(
-            state.get_record(task),
-            head=replace(head.state, cross_validation=cross_validation),
-            squared_error=head.squared_error,
-        )
+    records = {
+        task: replace(state.get_record(task), head=head.state, squared_error=head.squared_error)
+        for task, head in fresh_heads.items()
+    }
     return replace(state, tasks=state.tasks | records)

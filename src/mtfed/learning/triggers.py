@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import Attempt, CappedCount, Cycle, LearnerState
 from mtfed.protocol.learning import CycleReason
@@ -14,6 +15,8 @@ _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
 """The encoder lacks labels if a task has this multiple of the mean count that the cycle trained on."""
+_UNFITTED_SHARE = 0.05
+"""A bias lacks labels if sites with this share of them have missed the finishing rounds."""
 _HEAD_RETURN_FACTOR = 1.25
 """Or the head, at this multiple of the count that it was fitted to. Absences of a tenth stay below it."""
 _OUTAGE_BACKOFFS = (0, 0, 0, 36, 144, 576, 2304)
@@ -33,6 +36,8 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.START
     if context.retraining_count != cycle.retraining_count:
         return CycleReason.REQUEST
+    if cycle.phase == FinishingPhase.name:  # Its rounds show no more than a validation round would.
+        return None
     if cycle.revised_tasks:
         return CycleReason.SHIFT
     if cycle.is_provisional and cycle.has_ended:
@@ -92,7 +97,8 @@ def get_retry_version(cycle: Cycle, base: Manifest, task: str) -> int | None:
     count = cycle.delivered_counts[task] * math.fsum(
         head.site_weights.get(site_id, 0) for site_id in site_ids
     )
-    can_succeed = len(site_ids) >= head.quorum and _exceeds_trained_count(cycle, base, task, count)
+    able = replace(cycle, unfitted_sites=tuple(site_ids.intersection(cycle.unfitted_sites)))
+    can_succeed = len(site_ids) >= head.quorum and _exceeds_trained_count(able, base, task, count)
     backoffs = _OUTAGE_BACKOFFS if can_succeed and not cycle.is_encoder_incomplete else _SLOW_SITE_BACKOFFS
     version = cycle.base_version + backoffs[: cycle.attempts[task].count][-1]
     return version if base.version < version else None
@@ -142,6 +148,7 @@ def _exceeds_trained_count(cycle: Cycle, base: Manifest, task: str, count: float
         task in cycle.outdated_tasks
         or not (task in base.heads and base.heads[task].changed_version)
         or cycle.is_encoder_incomplete
+        or sum(base.heads[task].site_weights.get(site, 0) for site in cycle.unfitted_sites) > _UNFITTED_SHARE
         or count > _RETURN_FACTOR * cycle.trained_counts.get(task, 0)
         or count > _HEAD_RETURN_FACTOR * cycle.fitted_counts.get(task, count)
     )

@@ -7,10 +7,8 @@ import math
 from collections.abc import Collection, Iterable, Mapping
 from statistics import median_low
 
-from msgspec import UNSET
-
 from mtfed.learning.state import LearnerState
-from mtfed.protocol.learning import AggregationSettings, TaskSettings, TaskState
+from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.tasks import create_task_type
 
@@ -19,28 +17,6 @@ HALF_WEIGHT_EVENT_COUNT = 50
 """A task with this many events gets half of the weight that its label count implies."""
 EVENTS_PER_CODE = 0.7
 """With many codes it needs this many events for each, because rare codes single out its positives."""
-
-_ASSUMED_SIGNAL = 0.5
-"""The `TaskState.signal` of a head that has not measured it."""
-_HALF_ASSUMED_EVENT_COUNT = 100
-"""The prior holds a head with few events near zero, so its measured signal is too low. With this many, half
-of `_ASSUMED_SIGNAL` is added to it."""
-_FULL_WEIGHT_EVIDENCE_RATIO = 8
-"""A task can have all of the weight once its evidence is this multiple of the half-weight event count."""
-_FULL_EVIDENCE_PER_CODE = 10
-"""Or once it is this much for each code, because few codes memorize little."""
-_MEMORIZED_EVIDENCE_RATIO = 3
-"""Memorized labels account for no more evidence than this multiple of the half-weight event count."""
-_COMMON_SQUARED_ERROR = 0.1
-"""From this squared error on, an outcome's events count most subjects, so its rows add no evidence."""
-_MINIMUM_EVIDENCE = 15
-"""Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
-_FULL_CROSS_VALIDATED_EVIDENCE = 800
-_MAXIMUM_CROSS_VALIDATED_WEIGHT = 0.25
-"""Cross-validated evidence gives a weight in proportion to it. A linear signal needs no more than this."""
-_SEPARATING_CODE_COUNT = 50
-"""With more codes, an outcome's maximum falls in proportion. The encoder would separate its classes, and its
-logits would then grow without a bound."""
 
 _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
@@ -104,33 +80,6 @@ def estimate_event_counts(
     return {task: count * estimate_event_fraction(task) for task, count in label_counts.items() if count > 0}
 
 
-def estimate_distinct_event_count(
-    task_weights: Mapping[str, float], label_counts: Mapping[str, int], event_counts: Mapping[str, float]
-) -> float:
-    """Return the event count behind the encoder's loss, in which a subject with several tasks counts once.
-
-    `label_counts` enter as a harmonic mean, so that a large task hides no small one with a high weight.
-    """
-    shares = normalize_weights({task: weight * weight for task, weight in task_weights.items()})
-    inverse_count = math.fsum(share / label_counts[task] for task, share in shares.items())
-    if not inverse_count:
-        return math.inf
-    return min(_BALANCED_SQUARED_ERROR / inverse_count, max(event_counts.values()))
-
-
-def estimate_noise_fraction(
-    tasks: Mapping[str, TaskSettings], task_weights: Mapping[str, float], state: LearnerState
-) -> float:
-    """Return the weighted mean of the tasks' unexplained fraction of variance. A binary task counts as 1."""
-    fraction = math.fsum(
-        weight
-        if not create_task_type(tasks[task]).is_continuous
-        else weight / (1 + (state.get_task(task).signal or 0))
-        for task, weight in task_weights.items()
-    )
-    return min(fraction, 1.0)
-
-
 def compute_row_gain(row_ratio: float) -> float:
     """Return how many single labels a subject is worth who has `row_ratio` correlated rows, such as hours."""
     return math.cbrt(max(row_ratio, 1))
@@ -143,78 +92,13 @@ def compute_task_weights(
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
-    half_weight_count = _compute_half_weight_count(code_count)
+    half_weight_count = max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
     return normalize_weights(
         {
             task: math.pow(label_counts[task], exponent) / (1 + (half_weight_count / event_count) ** 2)
             for task, event_count in event_counts.items()
         }
     )
-
-
-def _compute_half_weight_count(code_count: int) -> float:
-    return max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
-
-
-def estimate_signal(state: TaskState, event_count: float) -> float:
-    """Return the variance that a task's features explain, in the units of `TaskState.signal`."""
-    if state.signal is UNSET:
-        return _ASSUMED_SIGNAL
-    return state.signal + _ASSUMED_SIGNAL / (1 + event_count / _HALF_ASSUMED_EVENT_COUNT)
-
-
-def limit_task_weights(
-    task_weights: Mapping[str, float],
-    event_counts: Mapping[str, float],
-    state: LearnerState,
-    *,
-    tasks: Mapping[str, TaskSettings],
-    idle_tasks: Collection[str],
-    code_count: int,
-) -> tuple[dict[str, float], float]:
-    """Return the weights limited by each task's evidence and normalized, and `RoundPlan.step_factor`.
-
-    The encoder memorizes a task's labels in proportion to its weight, whatever its signal. So the weight that
-    a limit removes goes to no other task, and shortens the step. See journal/weak-task-memorized.md.
-    """
-    trained_tasks = [task for task in task_weights if task not in idle_tasks]
-    total, weights = math.fsum(task_weights[task] for task in trained_tasks), dict(task_weights)
-    for task in trained_tasks:
-        limit = _compute_weight_limit(
-            tasks[task],
-            state.get_task(task),
-            event_counts[task],
-            code_count,
-            state.squared_errors.get(task, DEFAULT_SQUARED_ERROR),
-        )
-        weights[task] = min(weights[task], total * limit)
-    step_factor = math.fsum(weights[task] for task in trained_tasks) / total if total else 1.0
-    return normalize_weights(weights), step_factor
-
-
-def _compute_weight_limit(
-    task: TaskSettings, state: TaskState, event_count: float, code_count: int, squared_error: float
-) -> float:
-    """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
-    half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
-    row_gain = compute_row_gain(state.row_ratio)
-    if not create_task_type(task).is_continuous:
-        # An outcome that lasts a few hours has more positive subjects than events. One that all rows of a
-        # subject share has not, and has widened its unit by the time that its signal is measured.
-        row_gain = 1 if state.signal is UNSET else max(row_gain / (state.unit_factor or 1), 1) ** 2
-        row_gain = min(row_gain, max(_COMMON_SQUARED_ERROR / squared_error, 1) ** 2)
-    evidence = event_count * row_gain * signal
-    # Most of a signal below 1 can be memorized labels, unless it rests on many events.
-    evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
-    full_evidence = min(_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count, _FULL_EVIDENCE_PER_CODE * code_count)
-    limit = max(evidence, _MINIMUM_EVIDENCE) / full_evidence
-    if result := state.cross_validation:
-        weight = result.episode_count * result.minimum_evidence / _FULL_CROSS_VALIDATED_EVIDENCE
-        factor = (
-            min(_SEPARATING_CODE_COUNT / code_count, 1) if not create_task_type(task).is_continuous else 1
-        )
-        limit = max(limit, min(weight, factor * _MAXIMUM_CROSS_VALIDATED_WEIGHT))
-    return limit
 
 
 def compute_noise_variances(

@@ -67,7 +67,7 @@ class LogisticLoss(TaskLoss):
         return torch.sigmoid(outputs) * torch.sigmoid(-outputs)
 
     def fit_constant(self, targets: Tensor, weights: Tensor, subject_count: int) -> tuple[float, float]:
-        # `compute_targets` can move the mean target outside the range 0 to 1.
+        # `correct_selection_bias` can move the mean target outside the range 0 to 1.
         prevalence = (max(float(weights @ targets), 0.0) * subject_count + 0.5) / (subject_count + 1)
         prevalence = min(prevalence, 1 - 1e-6)
         return math.log(prevalence / (1 - prevalence)), prevalence * (1 - prevalence)

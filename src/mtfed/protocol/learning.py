@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
+from mtfed.protocol.finishing import FinishingState, PathState
 from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.validation import ValidationScope
 
@@ -83,20 +84,6 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     whitening_version: int | UnsetType = UNSET
 
 
-class CrossValidation(Struct, frozen=True, kw_only=True):
-    """What the sites' cross-validation shows of a task. No memorized label can raise it."""
-
-    covariance_sum: Finite
-    variance_sum: Finite
-    """The running means of those two terms, over the cycle's rounds."""
-    minimum_evidence: NonNegative
-    """A lower confidence bound of the subject count times the R² of a pooled linear model."""
-    episode_count: Factor
-    """How many independent labels a subject has: the mean number of times that its label changes."""
-    confirmed_fraction: Fraction
-    """The largest part of `TaskState.signal` that can be more than memorized labels."""
-
-
 class TaskState(Struct, frozen=True, kw_only=True):
     """What one head's next step needs from its earlier ones. It changes only while the head is fresh."""
 
@@ -104,12 +91,11 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The labelled rows per subject, over all sites. It is 0 until it is measured."""
     steps: tuple[bytes, ...] = ()
     """The directions of the last steps of the weights, newest first, as int8 values."""
+    label_variance: NonNegative = 0.0
+    """The squared error in the head's first rounds, before it can have memorized any label."""
+    output_mean: Finite = 0.0
     output_variance: NonNegative = 0.0
-    signal: NonNegative | UnsetType = UNSET
-    """The running mean of the variance that the head's direction explains on the training rows: in logits,
-    or relative to a regression's squared error. It is unset until the head's first step."""
-    cross_validation: CrossValidation | UnsetType = UNSET
-    """It is unset if no site cross-validates the task, as under a privacy budget."""
+    """Both are over the training rows."""
     warmup_round_count: Count = 0
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
@@ -137,6 +123,10 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """It also has the tasks that the site withholds."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
+    path_states: dict[Name, PathState] = {}
+    """For the tasks whose linear path the round trains."""
+    finishing_states: dict[Name, FinishingState] = {}
+    """For the tasks that the round finishes."""
     embedding_norm: Positive = 1.0
     validation_scopes: dict[Name, ValidationScope] = {}
     """The default is the whole report."""

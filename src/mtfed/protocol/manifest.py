@@ -39,6 +39,8 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
     is_converged: bool | UnsetType = UNSET
     """Whether the head met its quorum in a validation round, which changes no head."""
+    lacks_evidence: bool | UnsetType = UNSET
+    """Whether a converged head predicts only its mean, because no held-out subjects have shown more."""
     is_below_minimum: bool | UnsetType = UNSET
     """Whether the key holders have found too few subjects in a class since the head was last not stale."""
     is_outdated: bool | UnsetType = UNSET
@@ -50,7 +52,7 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
         """A head is `untrained` in version 0, and in a migration that resets it."""
         if self.is_stale or not self.changed_version:
             return "stale" if self.is_stale else "untrained"
-        return "converged" if self.is_converged else "fresh"
+        return "no_evidence" if self.lacks_evidence else "converged" if self.is_converged else "fresh"
 
     @property
     def is_untrained(self) -> bool:

@@ -47,9 +47,6 @@ COUNT_NAMES = (
 """The counts in the `validation` field."""
 _REVISION_NAME = "revised_subject_count"
 """A site's count of training subjects if its data was revised since the cycle started, and otherwise 0."""
-_CROSS_VALIDATION_NAMES = ("covariance_sum", "variance_sum", "change_sum")
-"""Of the labels' ranks: their covariance with cross-validated scores' ranks, their variance, and how often
-their sign changes over time. A subject's own term in each is within ±1."""
 
 
 def get_statistics_dtype(head_size: int | None, extra_fields: Mapping[str, int] = {}) -> np.dtype[np.void]:
@@ -81,7 +78,6 @@ def _create_dtype(head_size: int | None, extra_fields: tuple[tuple[str, int], ..
             ("excess_noise_variance", "<f8"),  # From sites that send a sample, in units of `NOISE_SCALE`².
             ("head", head),
             ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
-            ("cross_validation", [(name, "<f8") for name in _CROSS_VALIDATION_NAMES]),
         ]
     return np.dtype(fields + [(name, "<f8", (length,)) for name, length in extra_fields])
 

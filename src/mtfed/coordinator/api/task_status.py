@@ -16,6 +16,10 @@ _REVOKED = "revoked"
 _SUSPENDED = "suspended"
 _RESTRICTED = "restricted in federation.toml"
 _EXCLUDED = "excluded until it returns"
+_NO_EVIDENCE_ADVICE = (
+    "It predicts only its mean, because it was no better than that on held-out subjects. It needs more "
+    "labelled subjects, codes that predict it, or validation subjects at its sites."
+)
 _DEFERRAL = "Its head lacks the labels of sites that validate but miss training rounds"
 _REMEDIES: dict[str, str] = {
     _REVOKED: "invite a revoked site again",
@@ -87,7 +91,7 @@ def describe_task(
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
     elif task in manifest.heads:
-        advice = _describe_deferral(manifest, task)
+        advice = _describe_deferral(manifest, task) or (_NO_EVIDENCE_ADVICE if head.lacks_evidence else None)
     return TaskStatus(
         state=head.state,
         changed_version=head.changed_version,

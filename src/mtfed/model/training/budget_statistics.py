@@ -8,7 +8,6 @@ from torch import Tensor
 
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.clipped_gradients import PublicHeads, sanitize_values
-from mtfed.model.training.cross_validation import draw_offsets
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.joint_bound import sum_clipped_terms
 from mtfed.model.training.local_round import RoundContext
@@ -128,11 +127,6 @@ def add_noisy_statistics(
     (draw,) = draw_normal_vector(derive_key(key, "squared error", name), 1)
     terms["squared_error_sum"] = unit * (squared_error_sum + share * math.sqrt(max(ratio**2 - 1, 0)) * draw)
     flatten_statistics(terms["head"])[:] = sums[:-_SCALAR_COUNT]
-    # The budget pays for no cross-validation, but the other sites count on this share of its noise.
-    noise = flatten_statistics(terms["cross_validation"])
-    noise[:] = share * draw_normal_vector(derive_key(key, "cross-validation", name), len(noise))
-    site_count = directive.noise_site_counts[name]
-    noise += draw_offsets(derive_key(context.secret_seed, "offset", name, str(site_count)), site_count)
     if name not in context.inputs.base.heads or state.warmup_round_count:
         # The head follows the training head, whose bias needs a Newton step to reach the mean label.
         error_unit, curvature_unit = create_task_type(directive.tasks[name]).get_units(

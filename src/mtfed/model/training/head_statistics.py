@@ -19,7 +19,7 @@ from mtfed.model.training.heads import LocalTask
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows
 from mtfed.model.training.subject_sums import add_noise, compute_noise_share, sum_bounded_terms
-from mtfed.model.training.targets import compute_targets, scale_labels
+from mtfed.model.training.targets import compute_head_targets
 from mtfed.protocol.learning import TaskState
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
@@ -34,8 +34,7 @@ from mtfed.tasks.statistics import (
 _COVERED_SUBJECT_COUNT = 4096
 """The local steps draw a bounded number of rows, but their training head counts for all of a task's subjects.
 Beyond this many, its noise grows as one subject's influence does."""
-_TOP_CODING_FACTOR = 2
-"""A subject also moves the level of the top-coded errors, which about doubles its effect on their squares."""
+_CLIPPING_ITERATION_COUNT = 2
 
 
 class EmbeddingCache:
@@ -65,16 +64,11 @@ class EmbeddingCache:
 def draw_head_rows(
     context: RoundContext, generator: np.random.Generator, cache: EmbeddingCache, fraction: float
 ) -> dict[str, HeadRows]:
-    directive, dataset, minimum = (
-        context.directive,
-        context.dataset.training,
-        context.class_minimum,
-    )
+    directive, dataset = context.directive, context.dataset.training
     row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
     sample = context.sampler.draw_head_sample(row_ratios, generator, context.sample_minimum, fraction)
     embeddings = cache.embed_rows(sample.rows)
-    targets = compute_targets(context.sampler, context.inputs.base, directive, sample, embeddings, minimum)
-    labels = scale_labels(dataset, directive, sample.rows)
+    targets = compute_head_targets(context, sample, embeddings)
     samples = {}
     for index, name in enumerate(directive.loss_weights):
         rows = np.flatnonzero(sample.weights[:, index])
@@ -82,9 +76,6 @@ def draw_head_rows(
             expansion_factor=context.sampler.compute_expansion_factor(name, fraction),
             embeddings=embeddings[rows],
             targets=targets[rows, index],
-            own_targets=(labels if create_task_type(directive.tasks[name]).is_continuous else targets)[
-                rows, index
-            ],
             weights=torch.from_numpy(sample.weights[rows, index]),
             subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
         )
@@ -94,9 +85,13 @@ def draw_head_rows(
 def create_local_task(context: RoundContext, name: str, rows: HeadRows) -> LocalTask:
     """Use the site's own mean label for what the federation has not estimated yet."""
     task_loss = create_task_loss(context.directive.tasks[name])
-    bias, label_variance = task_loss.fit_constant(
-        rows.targets, rows.weights / rows.weights.sum(), context.sampler.subject_counts[name]
-    )
+    weights, subject_count = rows.weights / rows.weights.sum(), context.sampler.subject_counts[name]
+    bias, label_variance = task_loss.fit_constant(rows.targets, weights, subject_count)
+    if task_loss.task_type.is_continuous:  # As in the later rounds, an outlier counts only up to the limit.
+        for _ in range(_CLIPPING_ITERATION_COUNT):
+            limit = task_loss.task_type.get_units(label_variance, TaskState())[0]
+            clipped = rows.targets.clamp(bias - limit, bias + limit)
+            label_variance = task_loss.fit_constant(clipped, weights, subject_count)[1]
     training_head = torch.tensor(get_training_head(context.encoder.layout, context.inputs.base, name))
     if name not in context.inputs.base.heads:
         training_head[-1] = bias
@@ -131,9 +126,8 @@ def add_head_statistics(
     layout, base, directive = context.encoder.layout, context.inputs.base, context.directive
     subject_count, terms = context.sampler.subject_counts[name], context.statistics[name]
     outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
-    # Top-coding only lowers these errors. Otherwise an outlier would raise those of 10 other subjects.
-    errors = task.task_loss.compute_gradients(outputs, torch.stack([rows.targets, rows.get_own_targets()]))
-    squared_errors = errors.square().amin(0).clamp(max=task.error_limit**2)
+    errors = task.task_loss.compute_gradients(outputs, rows.targets)
+    squared_errors = errors.square().clamp(max=task.error_limit**2)
     terms["subject_count"] = subject_count
     terms["row_count"] = subject_count * context.sampler.get_row_ratio(name)
     (terms["squared_error_sum"],) = sum_bounded_terms(
@@ -154,13 +148,10 @@ def add_head_noise(
     terms, directive = context.statistics[name], context.directive
     site_count = directive.noise_site_counts[name]
     squared_error_bound = compute_squared_error_bound(task.error_limit)
-    if task.task_loss.task_type.is_continuous and context.class_minimum:
-        squared_error_bound *= _TOP_CODING_FACTOR
     head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
     for values in _list_sampled_values(head_scales):
         values[:] = NOISE_SCALE * compute_noise_share(site_count, rows.expansion_factor)
     head_scales["squared_error_sum"] *= squared_error_bound / SUBJECT_BOUND
-    flatten_statistics(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_noise_share(site_count)
     training_factor = max(context.sampler.subject_counts[name] / _COVERED_SUBJECT_COUNT, 1)
     influence = directive.training.step_count * step_influence
     training_scales["training_delta"][:-1] = influence * compute_noise_share(site_count, training_factor)

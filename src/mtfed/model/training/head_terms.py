@@ -48,11 +48,6 @@ class HeadRows:
     subject_indexes: Rows
     expansion_factor: float = 1.0
     """The site's sums are this multiple of the sample's."""
-    own_targets: Tensor | None = None
-    """A regression's `targets` before top-coding. `clipped_sum` has the difference, bounded per subject."""
-
-    def get_own_targets(self) -> Tensor:
-        return self.targets if self.own_targets is None else self.own_targets
 
 
 def add_head_terms(
@@ -91,7 +86,7 @@ def compute_subject_terms(
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)
     row_terms = torch.cat(
         [
-            task_loss.compute_gradients(outputs, rows.get_own_targets())[:, None] / error_unit,
+            errors,
             OMITTED_INPUT * (errors - errors / norms.clamp(min=1)),
             errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,

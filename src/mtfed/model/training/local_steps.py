@@ -22,7 +22,7 @@ from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import Rows, SiteScale, compute_site_scale
-from mtfed.model.training.targets import compute_targets, scale_labels
+from mtfed.model.training.targets import compute_encoder_targets, scale_labels
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
 from mtfed.runtime.allocator import release_free_memory
@@ -99,7 +99,7 @@ def _train_encoder(
     )
     rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
     targets = (
-        compute_targets(context.sampler, base, directive, batches.sample, cache.embed_rows(rows), minimum)
+        compute_encoder_targets(context, batches.sample, cache.embed_rows(rows))
         if minimum
         else scale_labels(context.dataset.training, directive, rows)
     )

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from mtfed.model.noise import derive_key, draw_normal_vector
@@ -37,30 +38,48 @@ class SubjectSum:
     """The largest norm of one subject's summed terms. The sum's noise is `NOISE_RATIO` times that."""
     spends_budget: bool = True
     """If not, a site with a privacy budget sends only its share of the noise."""
+    expansion_factor: float = 1.0
+    """How many of the site's subjects each of a sample's stands for. It must not depend on the labels."""
 
     def sum_terms(self) -> Doubles:
         return sum_bounded_terms(self.terms, self.subject_ids, self.bound)
+
+
+class BoundedSum(SubjectSum):
+    """A sum whose terms are too long to keep for all subjects. `terms` has one row, their running total."""
+
+    @classmethod
+    def create_empty(cls, task: str, field: str, length: int, bound: float) -> "BoundedSum":
+        terms, subject_ids = np.zeros((1, length)), np.zeros(1, np.intp)
+        return cls(
+            task=task, field=field, terms=terms, subject_ids=subject_ids, bound=bound, spends_budget=False
+        )
+
+    def add_subjects(self, terms: NDArray[np.floating], subject_ids: NDArray[np.integer]) -> None:
+        """Add the rows of subjects that no other call has."""
+        self.terms[0] += sum_bounded_terms(terms, subject_ids, self.bound)
+
+    def sum_terms(self) -> Doubles:
+        total: Doubles = self.terms[0]
+        return total
 
 
 SumFunction = Callable[[RoundContext], Iterable[SubjectSum]]
 """It yields nothing in a round that lacks its field. Which sums it yields must not depend on the data."""
 
 
-def sum_bounded_terms(terms: Doubles, subject_ids: NDArray[np.integer], bound: float) -> Doubles:
+def sum_bounded_terms(terms: NDArray[np.floating], subject_ids: NDArray[np.integer], bound: float) -> Doubles:
     """Add up the rows of `terms`, with each subject's sum scaled down to a norm of at most `bound`.
 
     A subject with a non-finite term counts as 0, because a failure would reveal that subject.
     """
     subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
-    subject_terms = np.zeros((len(subjects), terms.shape[1]))
-    with np.errstate(over="ignore", invalid="ignore"):
-        np.add.at(subject_terms, subject_indexes, terms)
-        norms = np.linalg.norm(subject_terms, axis=1)
-    factors, is_finite = (
-        np.divide(bound, norms, out=np.ones_like(norms), where=norms > bound),
-        np.isfinite(norms),
-    )
-    sums: Doubles = factors[is_finite] @ subject_terms[is_finite]
+    subject_terms = torch.zeros(len(subjects), terms.shape[1], dtype=torch.float64)
+    subject_terms.index_add_(0, torch.from_numpy(subject_indexes), torch.tensor(terms, dtype=torch.float64))
+    norms = subject_terms.norm(dim=1)
+    if not (is_finite := norms.isfinite()).all():
+        subject_terms, norms = subject_terms[is_finite], norms[is_finite]
+    sums: Doubles = ((norms / bound).clamp(min=1).reciprocal() @ subject_terms).numpy()
     return sums
 
 
@@ -84,9 +103,10 @@ def store_sum(context: RoundContext, item: SubjectSum, sums: Doubles, *, noise_s
 
     `noise_scale` is the standard deviation of the noise that `sums` already have.
     """
-    share = NOISE_RATIO * item.bound * compute_noise_share(context.directive.noise_site_counts[item.task])
+    site_count = context.directive.noise_site_counts[item.task]
+    share = NOISE_RATIO * item.bound * compute_noise_share(site_count, item.expansion_factor)
     values = flatten_statistics(context.statistics[item.task][item.field])
-    values[:] = sums * (share / max(noise_scale, share))
+    values[:] = sums * item.expansion_factor * (share / max(noise_scale, share))
     if context.minimum_subject_count or context.has_budget:
         scales = np.full(len(values), math.sqrt(max(share**2 - noise_scale**2, 0)))
         add_noise(context, values, scales, derive_key(context.key, "sum", item.task, item.field))

@@ -1,19 +1,18 @@
 """The targets of a sample: the scaled labels, changed as `mtfed.model.training.influence` describes."""
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
-from mtfed.learning.weights import compute_row_gain
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
-from mtfed.model.training.sampling import Rows, RowSampler, Sample
+from mtfed.model.training.local_round import RoundContext
+from mtfed.model.training.sampling import Rows, Sample
 from mtfed.protocol.learning import TrainingDirective
-from mtfed.tasks import create_task_type
 
 
 def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
@@ -25,58 +24,63 @@ def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> 
     return torch.stack(columns, dim=1).nan_to_num()
 
 
-def compute_targets(
-    sampler: RowSampler,
-    base: Model,
-    directive: TrainingDirective,
-    sample: Sample,
-    embeddings: Tensor,
-    minimum: int,
+def correct_selection_bias(
+    context: RoundContext, name: str, outputs: Tensor, targets: Tensor, weights: Tensor
 ) -> Tensor:
-    """Return the targets of `sample`, given the heads of `base` and the rows' `embeddings`.
+    """Return `targets`, less the excess of positives that passing the site's class minimum implies."""
+    task_loss, sampler = create_task_loss(context.directive.tasks[name]), context.sampler
+    if task_loss.task_type.is_continuous or not context.class_minimum:
+        return targets
+    means = task_loss.compute_means(outputs)
+    if not math.isfinite(risk_ratio := float((weights @ means) / (weights @ targets))):
+        return targets
+    bias = estimate_selection_bias(
+        predicted_count=risk_ratio * sampler.classes[name][-1].subject_count,
+        subject_count=sampler.subject_counts[name],
+        minimum_subject_count=context.class_minimum,
+    )
+    return targets - (bias - 1) * means
 
-    With a `minimum` subject count of 0, they are the scaled labels.
-    """
-    dataset = sampler.dataset
-    all_targets = scale_labels(dataset, directive, sample.rows)
-    for index, name in enumerate(directive.loss_weights if minimum else ()):
-        rows = np.flatnonzero(sample.weights[:, index])
-        targets, weights = all_targets[rows, index], torch.from_numpy(sample.weights[rows, index])
-        weights /= weights.sum()
-        task_loss, subject_count = create_task_loss(directive.tasks[name]), sampler.subject_counts[name]
-        bias, label_variance = task_loss.fit_constant(targets, weights, subject_count)
-        outputs = torch.full_like(targets, bias)
-        if name in base.heads:
-            head = torch.tensor(base.heads[name])
-            outputs = embeddings[rows] @ head[:-1] + head[-1]
+
+def compute_head_targets(context: RoundContext, sample: Sample, embeddings: Tensor) -> Tensor:
+    """Return the targets of the heads' sums, which bound each subject's term by itself."""
+    targets = scale_labels(context.dataset.training, context.directive, sample.rows)
+    for name, cells, outputs, weights in _iterate_tasks(context, sample, embeddings, targets):
+        targets[cells] = correct_selection_bias(context, name, outputs, targets[cells], weights)
+    return targets
+
+
+def compute_encoder_targets(context: RoundContext, sample: Sample, embeddings: Tensor) -> Tensor:
+    """Return the targets of the local steps. Those have no bound on a subject, so its errors are clipped."""
+    targets = compute_head_targets(context, sample, embeddings)
+    for name, cells, outputs, weights in _iterate_tasks(context, sample, embeddings, targets):
+        task_loss = create_task_loss(context.directive.tasks[name])
         means = task_loss.compute_means(outputs)
-        is_binary, subject_ids = (
-            not task_loss.task_type.is_continuous,
-            dataset.subject_ids[sample.rows[rows]],
-        )
-        squared_error = directive.squared_errors.get(name, label_variance)
-        error_unit = create_task_type(directive.tasks[name]).get_units(
-            squared_error, directive.get_task_state(name)
-        )[0]
-        row_gain = compute_row_gain(directive.get_task_state(name).row_ratio)
-        errors = clip_errors(
-            targets - means,
-            weights,
-            subject_ids,
-            minimum,
-            top_codes=not is_binary,
-            tail_limit=error_unit / row_gain / subject_count,
-        )
-        risk_ratio = float((weights @ means) / (weights @ targets))
-        if is_binary and math.isfinite(risk_ratio):
-            bias = estimate_selection_bias(
-                predicted_count=risk_ratio * sampler.classes[name][-1].subject_count,
-                subject_count=subject_count,
-                minimum_subject_count=minimum,
-            )
-            curvatures = task_loss.compute_curvatures(outputs) + 1e-6
+        subject_ids = context.dataset.training.subject_ids[sample.rows[cells[0]]]
+        errors = clip_errors(targets[cells] - means, weights, subject_ids, context.class_minimum)
+        if not task_loss.task_type.is_continuous:
             # Clipping mostly lowers positives. Spreading that amount over all rows keeps the prevalence.
-            mean_error = weights @ (targets - bias * means)
-            errors += (mean_error - weights @ errors) * curvatures / (weights @ curvatures)
-        all_targets[rows, index] = means + errors
-    return all_targets
+            curvatures = task_loss.compute_curvatures(outputs) + 1e-6
+            errors += weights @ (targets[cells] - means - errors) * curvatures / (weights @ curvatures)
+        targets[cells] = means + errors
+    return targets
+
+
+def _iterate_tasks(
+    context: RoundContext, sample: Sample, embeddings: Tensor, targets: Tensor
+) -> Iterator[tuple[str, tuple[Rows, int], Tensor, Tensor]]:
+    """Yield each task with its cells of `targets`, their outputs and their weights, under a class minimum."""
+    for index, name in enumerate(context.directive.loss_weights if context.class_minimum else ()):
+        rows = np.flatnonzero(sample.weights[:, index])
+        weights = torch.from_numpy(sample.weights[rows, index])
+        weights /= weights.sum()
+        if name in context.inputs.base.heads:
+            head = torch.tensor(context.inputs.base.heads[name])
+            outputs = embeddings[rows] @ head[:-1] + head[-1]
+        else:
+            task_loss = create_task_loss(context.directive.tasks[name])
+            bias, _ = task_loss.fit_constant(
+                targets[rows, index], weights, context.sampler.subject_counts[name]
+            )
+            outputs = torch.full_like(weights, bias)
+        yield name, (rows, index), outputs, weights

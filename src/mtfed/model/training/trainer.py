@@ -6,7 +6,7 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
 from mtfed.model.training.comparison_terms import compute_comparison_sums
-from mtfed.model.training.cross_validation import cross_validate_task
+from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_path_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
 from mtfed.model.training.rare_codes import TrainingFeatures
@@ -16,12 +16,10 @@ from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
 from mtfed.model.training.validation import add_validation_statistics
 from mtfed.protocol.definition import Definition
-from mtfed.tasks.statistics import create_statistics, flatten_statistics
+from mtfed.tasks.statistics import create_statistics
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
 
-SUM_FUNCTIONS: list[SumFunction] = [
-    compute_comparison_sums,
-]
+SUM_FUNCTIONS: list[SumFunction] = [compute_path_sums, compute_finishing_sums, compute_comparison_sums]
 """See `mtfed.model.training.subject_sums`."""
 
 
@@ -60,7 +58,6 @@ class LocalTrainer:
         self._minimum_subject_count = minimum_subject_count
         self._reports_metrics = reports_metrics
         self._budget = budget
-        self._cross_validation_sums: dict[str, tuple[float, float, float]] = {}
 
     @property
     def encoder(self) -> Encoder:
@@ -81,9 +78,6 @@ class LocalTrainer:
                     add_revision_flags(context)
                 if inputs.subspace is None:
                     return create_untrained_result(context.statistics)
-                for name, statistics in context.statistics.items():
-                    sums = cross_validate_task(context, name, self._cross_validation_sums)
-                    flatten_statistics(statistics["cross_validation"])[:] = sums
                 return train_locally(context, inputs.subspace, generator, self._row_budget)
 
     def _create_context(self, inputs: LocalRound) -> RoundContext:

@@ -1,0 +1,140 @@
+"""The rounds after a cycle's training, which fit each head's scale and bias. The encoder stays as it is.
+
+A task needs `stacking.ROUND_COUNT` rounds with its quorum. Only the last of them changes its head.
+"""
+
+import math
+from collections.abc import Collection
+
+import numpy as np
+from msgspec.structs import replace
+
+from mtfed.codec import UNCHANGED_STEP, Vector, amend_step, split_head
+from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
+from mtfed.learning.counts import compute_noise_ratio
+from mtfed.learning.directive import Directive, get_directive
+from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
+from mtfed.learning.learner import PlanningContext, SealedRound, Step
+from mtfed.learning.linear_algebra import sum_rows
+from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, create_fold_models
+from mtfed.learning.schedule import list_lagging_tasks
+from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, start_finishing
+from mtfed.learning.state import LearnerState
+from mtfed.learning.training_phase import create_frozen_directive
+from mtfed.learning.weights import normalize_weights
+from mtfed.protocol.finishing import FinishingState
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
+
+_MAXIMUM_ROUND_COUNT = 2 * ROUND_COUNT
+"""The phase waits this long for a task that has missed some of its rounds."""
+
+
+class FinishingPhase:
+    name = "finishing"
+
+    def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
+        directive = create_frozen_directive(state, context)
+        trained_tasks = directive.event_counts.keys() & directive.cycle.fitted_counts.keys()
+        tasks = [
+            task for task in sorted(trained_tasks) if state.has_head(task) and not state.is_finished(task)
+        ]
+        is_waiting = any(state.get_finishing(task) for task in tasks)
+        if directive.cycle.finishing_round_count >= (_MAXIMUM_ROUND_COUNT if is_waiting else ROUND_COUNT):
+            return None
+        return replace(directive, extra_fields=dict.fromkeys(tasks, FIELDS))
+
+    def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+        planned = get_directive(plan)
+        if planned.cycle.finishing_round_count:  # The first round has reported on the served model.
+            directive = replace(
+                directive, validation_scopes=dict.fromkeys(directive.loss_weights, "change_flag")
+            )
+        return replace(
+            directive,
+            task_states={task: planned.state.get_task(task) for task in directive.loss_weights},
+            finishing_states={
+                task: _get_finishing(plan, task)
+                for task in directive.loss_weights
+                if _has_sums(planned, task)
+            },
+        )
+
+    def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
+        directive = get_directive(sealed.plan)
+        cycle = directive.cycle
+        site_ids = set(cycle.unfitted_sites if cycle.finishing_round_count else sealed.plan.members)
+        cycle = replace(
+            cycle,
+            finishing_round_count=cycle.finishing_round_count + 1,
+            unfitted_sites=tuple(sorted(site_ids.difference(*sealed.task_sites.values()))),
+        )
+        states = {
+            task: _advance_task(sealed, task, cycle.unfitted_sites)
+            for task in sealed.sums.tasks
+            if _has_sums(directive, task) and task in sealed.parent.heads
+        }
+        heads, paths = {}, {}
+        for task, finishing in states.items():
+            if finishing.is_complete:
+                heads[task], paths[task] = _finish_head(sealed, task, finishing)
+        state = state.replace_task_fields("finishing", states)
+        unfinished_tasks = {task for task in sealed.plan.settings.tasks if not state.is_finished(task)}
+        cycle = replace(cycle, outdated_tasks=tuple(sorted(unfinished_tasks | list_lagging_tasks(cycle))))
+        step = amend_step(sealed.definition.layout, UNCHANGED_STEP, heads=heads, linear_paths=paths)
+        return Step(data=step, changed_heads=dict.fromkeys(heads, ())), replace(state, cycle=cycle)
+
+
+def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str]) -> FinishingState:
+    """An absent site can have most of the positives. So a round counts less the more subjects it lacks."""
+    plan, directive = sealed.plan, get_directive(sealed.plan)
+    shares, site_ids = normalize_weights(sealed.member_counts[task]), sealed.task_sites[task]
+    delivered_share = math.fsum(shares[site_id] for site_id in site_ids)
+    state = advance_finishing(
+        _get_finishing(plan, task),
+        sealed.sums.tasks[task],
+        task_type=create_task_type(plan.settings.tasks[task]),
+        head=directive.state.get_task(task),
+        event_count=directive.event_counts[task],
+        noise_ratio=compute_noise_ratio(plan, task, site_ids),
+        weight=(delivered_share * delivered_share) * (delivered_share * delivered_share),
+    )
+    if state.round_count == ROUND_COUNT:
+        return replace(state, means=(), is_complete=True)
+    # The head's own bias is better only if its last steps had subjects that these rounds lack.
+    count = sum(count for site, count in sealed.member_counts[task].items() if site not in unfitted_sites)
+    absence = max(1 - count / max(directive.cycle.fitted_counts[task], 1), 0) / HALF_GAIN_ABSENT_FRACTION
+    return replace(state, kept_error_fraction=absence * absence / (1 + absence * absence))
+
+
+def _has_sums(directive: Directive, task: str) -> bool:
+    return FIELDS.keys() <= directive.extra_fields.get(task, {}).keys()
+
+
+def _get_finishing(plan: RoundPlan, task: str) -> FinishingState:
+    """Return the state on which the round starts."""
+    directive = get_directive(plan)
+    state, path = directive.state, directive.state.get_path(task)
+    return state.get_finishing(task) or start_finishing(
+        directive.cycle.base_version,
+        create_task_type(plan.settings.tasks[task]),
+        state.get_task(task),
+        squared_error=state.squared_errors[task],
+        event_count=directive.event_counts[task],
+        has_path=path is not None and path.round_count > DIRECTION_ROUND + 1,
+    )
+
+
+def _finish_head(sealed: SealedRound, task: str, state: FinishingState) -> tuple[Vector, Vector]:
+    """Return the head and the linear path whose outputs add up to that of `state`."""
+    model = sealed.parent
+    bias, path_scale, head_scale = state.coefficients
+    head = head_scale * model.heads[task].astype(np.float64)
+    split_head(head).bias[:] += bias
+    path = create_path(0, len(sealed.definition.features))
+    if state.path_limit and path_scale:
+        row = path_scale / FOLD_COUNT * sum_rows(create_fold_models(model.linear_paths[task]))
+        row[LIMIT_INDEX] = abs(path_scale) * state.path_limit
+        path = row[None].astype(np.float32)
+    return head.astype(np.float32), path

@@ -1,0 +1,319 @@
+"""The scales of a head and of its linear path, and their bias, from subjects that neither has trained on.
+
+A finished output is `coefficients @ (1, path output, head output)`. Validation subjects show both scales.
+A training subject shows only the path's, through the fold model that omits it. All subjects show the bias.
+Each round measures gradients and curvatures at the current coefficients, which then move to their
+posterior mean. See journal/finishing-rounds.md.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from mtfed.learning.linear_algebra import (
+    approximate_exponential,
+    clip_eigenvalues,
+    compute_dot,
+    factorize_matrix,
+    invert_matrix,
+    multiply_arrays,
+    sum_rows,
+)
+from mtfed.protocol.finishing import FinishingState, Matrix, Triple
+from mtfed.protocol.learning import TaskState
+from mtfed.tasks import TaskType
+from mtfed.tasks.statistics import Doubles, TaskStatistics
+
+ROUND_COUNT = 5
+MINIMUM_EVIDENCE = 4.0
+"""The `evidence` of about 1 in 20 tasks without a signal exceeds this."""
+
+FIELDS = {"validation_gradient": 3, "fold_gradient": 2, "finishing_curvature": 9, "finishing_mean": 6}
+"""The gradients of the validation subjects, and then of the training subjects. The upper triangles of the
+curvature of all subjects, and then of the training subjects. The six sums of `MEAN_WEIGHTS`."""
+FULL_WEIGHT_NORM = 1.5
+"""A row whose two standardized outputs have a larger norm gets a lower weight, whatever its label."""
+INPUT_WEIGHTS = np.array([0.5, 1.0, 1.0])
+"""On the standardized values in a gradient and a curvature."""
+GRADIENT_BOUND = 1.6
+CURVATURE_BOUND = 4.0
+MEAN_WEIGHTS = np.array([1.0, 0.4, 0.7, 0.4, 0.2, 0.5])
+"""On a subject's error and curvature, its squared error and curvature without the head's memory of it, its
+rows, and its rows if it is a validation subject."""
+MEAN_BOUND = 1.5
+
+_TRANSIENT_ROUND_COUNT = 2
+"""The running means start with the last of these rounds. The earlier ones have provisional units."""
+_PATH_LIMITS = {False: 3.0, True: 10.0}
+"""By `is_continuous`, in standard deviations of the path's output. A long stay's counts can be extreme."""
+_MAXIMUM_TAIL_FACTOR = 2.5
+_MAXIMUM_HEAD_SCALE = 1.5
+_PRIOR_SCALES = (0.2, 0.1)
+"""Of the Cauchy priors of the path's and the head's standardized coefficient, times the root of the mean
+curvature. The square of that product is about the fraction of a constant's loss that it removes."""
+_DEFAULT_HEAD_SCALE = 0.7
+_HARMLESS_SCALE = 0.04
+"""A head that few validation subjects can judge keeps the first of these, or the second in the units of
+`_PRIOR_SCALES` if that is less. A rare outcome's ranking gains from it, and no loss is noticeable."""
+_DEFAULT_ODDS = 1.5
+_RANGE_ODDS = 0.5
+"""The prior odds of a coefficient's default, and their rise with each prior scale in its range. A head that
+explains much of its training labels does the most harm if it has only memorized them."""
+_FOLD_GAIN = 1.12
+_FOLD_ERROR = 0.15
+"""The mean and the deviation of the path's best scale over that of one fold model, which has more noise."""
+_FOLD_VARIANCE_FACTOR = 1.5
+"""The folds predict each other, so their errors are correlated."""
+_WEIGHTED_VARIANCE_RATIO = 0.8
+"""Of a gradient's variance to its curvature, under the rows' weights."""
+_GRID_SIZE = 48
+_SCALE_RANGE = (1e-4, 1e3)
+_MAXIMUM_VALUE = 1e12
+"""These two keep the state finite after faulty sums."""
+
+
+def start_finishing(
+    cycle_version: int,
+    task_type: TaskType,
+    head: TaskState,
+    *,
+    squared_error: float,
+    event_count: float,
+    has_path: bool,
+) -> FinishingState:
+    """Return the state with half of the head's scale, and with units from its training rounds."""
+    mean, deviation = head.output_mean, math.sqrt(head.output_variance + 0.01)
+    curvature = task_type.estimate_curvature(max(squared_error, head.label_variance))
+    error_scale = math.sqrt(squared_error + curvature * curvature * head.output_variance)
+    state = FinishingState(
+        cycle_version=cycle_version,
+        coefficients=(mean / 2, 0.0, 0.5),
+        fold_coefficients=(mean, 0.5 * has_path, 0.0),
+        basis=((1.0, 0.0, 0.0), (0.0, 2.0, 0.0), (-mean / deviation, 0.0, 1 / deviation)),
+        path_limit=3.0 * has_path,
+        error_scale=error_scale,
+        error_limit=1.0,
+        mean_error_limit=1.0,
+        curvature_unit=min(4 * curvature, task_type.maximum_curvature),
+    )
+    return _set_limits(state, task_type, head, event_count)
+
+
+def _set_limits(
+    state: FinishingState, task_type: TaskType, head: TaskState, event_count: float
+) -> FinishingState:
+    """More events afford wider limits, which bias less against outliers and long stays."""
+    root, row_ratio = math.sqrt(event_count), max(head.row_ratio, 1)
+    row_gain = math.sqrt(math.sqrt(row_ratio))
+    limit = 2 * min(max(math.sqrt(root / 10), 1), 4) * row_gain * state.error_scale
+    mean_limit = min(max(0.6 * root, 2.5), 20) * row_gain * state.error_scale
+    if task_type.is_continuous:  # A long tail's clipped errors are far below its standard deviation of 1.
+        mean_limit *= min(max(1 / state.error_scale, 1), _MAXIMUM_TAIL_FACTOR)
+    else:  # No row's error exceeds 1.
+        limit = min(max(limit, (head.unit_factor or 1) / row_gain), row_ratio)
+        mean_limit = min(max(mean_limit, limit, 1), row_ratio)
+    return replace(state, error_limit=limit, mean_error_limit=mean_limit)
+
+
+@dataclass(frozen=True)
+class _Measurement:
+    """A quadratic model of the loss, in the coordinates of `FinishingState.coefficients`."""
+
+    values: Doubles
+    """The two curvature matrices, each followed by its linear term, and then the last four `MEAN_WEIGHTS`."""
+
+    def get_model(self, index: int, basis: Doubles) -> tuple[Doubles, Doubles]:
+        """Return the curvature and the linear term of all or, for `index` 1, of the training subjects."""
+        rows = self.values[12 * index : 12 * index + 12].reshape(4, 3)
+        return multiply_arrays(basis, rows[:3], basis.T), multiply_arrays(basis, rows[3])
+
+
+def _expand_triangle(values: Doubles, size: int) -> Doubles:
+    matrix, (rows, columns) = np.zeros((3, 3)), np.triu_indices(size)
+    matrix[rows, columns] = matrix[columns, rows] = values
+    return matrix
+
+
+def _measure_round(state: FinishingState, sums: TaskStatistics, noise_ratio: float) -> _Measurement:
+    *_, squared_error, curvature, count, held_out_count = (sums["finishing_mean"] / MEAN_WEIGHTS).tolist()
+    count = max(count, noise_ratio * MEAN_BOUND / MEAN_WEIGHTS[-2])
+    # The validation subjects are too few for their own curvature, so they get their share of everyone's.
+    held_out_fraction = min(max(held_out_count, 1) / count, 1)
+    gradients = state.error_limit * np.r_[sums["validation_gradient"], sums["fold_gradient"]]
+    curvatures = sums["finishing_curvature"]
+    models = [
+        (_expand_triangle(curvatures[:6], 3), gradients[:3] / held_out_fraction, state.coefficients),
+        (_expand_triangle(curvatures[6:], 2), np.append(gradients[3:], 0), state.fold_coefficients),
+    ]
+    inverse, parts = invert_matrix(INPUT_WEIGHTS[:, None] * np.array(state.basis)), []
+    for matrix, gradient, coefficients in models:
+        # The floor is the noise, and keeps each step short in a direction that the sums do not resolve.
+        matrix = clip_eigenvalues(matrix) + noise_ratio * CURVATURE_BOUND / 2 * np.diag(
+            INPUT_WEIGHTS * INPUT_WEIGHTS
+        )
+        gradient = gradient.copy()
+        if not state.path_limit:  # The path's sums are then only noise.
+            matrix[1] = matrix[:, 1] = gradient[1] = 0
+            matrix[1, 1] = matrix[0, 0] / INPUT_WEIGHTS[0] / INPUT_WEIGHTS[0]
+        matrix = state.curvature_unit * multiply_arrays(inverse, matrix, inverse.T)
+        term = multiply_arrays(matrix, np.array(coefficients)) - multiply_arrays(inverse, gradient)
+        parts += [*matrix, term]
+    squared_error_sum = squared_error * state.error_limit * state.error_limit
+    return _Measurement(
+        np.r_[*parts, squared_error_sum, curvature * state.curvature_unit, count, held_out_fraction]
+    )
+
+
+def advance_finishing(
+    state: FinishingState,
+    sums: TaskStatistics,
+    *,
+    task_type: TaskType,
+    head: TaskState,
+    event_count: float,
+    noise_ratio: float,
+    weight: float,
+) -> FinishingState:
+    """Return the state after a round, which has `weight` in the running means.
+
+    Each sum's noise has a standard deviation of `noise_ratio` times its bound.
+    """
+    values, weight_sum = _measure_round(state, sums, noise_ratio).values, weight
+    if state.round_count >= _TRANSIENT_ROUND_COUNT:
+        weight_sum += state.weight_sum
+        values = np.array(state.means) + weight / weight_sum * (values - np.array(state.means))
+    values = values.clip(-_MAXIMUM_VALUE, _MAXIMUM_VALUE)
+    measurement, gain = _Measurement(values), weight / weight_sum
+    squared_error_sum, curvature_sum, count, held_out_fraction = values[-4:].tolist()
+
+    # The noise of both sums has the ratio of the last round's, or that of a calibrated outcome.
+    mean_noise = noise_ratio * MEAN_BOUND * math.sqrt(gain)
+    prior_sum = mean_noise * state.error_limit * state.error_limit / MEAN_WEIGHTS[2]
+    prior_dispersion = state.error_scale * state.error_scale if task_type.is_continuous else 1.0
+    dispersion = (max(squared_error_sum, 0) + prior_sum) / (
+        max(curvature_sum, 0) + prior_sum / prior_dispersion
+    )
+    mean_curvature = max(curvature_sum, mean_noise * state.curvature_unit) / count
+
+    matrix = measurement.get_model(0, np.eye(3))[0]
+    factor = factorize_matrix(matrix / matrix[0, 0], _SCALE_RANGE[0])
+    basis = invert_matrix(factor)
+    noise_scale = noise_ratio * GRADIENT_BOUND * state.error_limit * math.sqrt(gain)
+    scales, fold_scale, evidence = _estimate_scales(
+        measurement,
+        factor,
+        has_path=state.path_limit > 0,
+        held_out_fraction=held_out_fraction,
+        dispersion=_WEIGHTED_VARIANCE_RATIO * dispersion,
+        noise_variance=noise_scale * noise_scale,
+        loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
+    )
+    if state.round_count + 1 == ROUND_COUNT and evidence < MINIMUM_EVIDENCE:
+        scales = np.zeros(2)
+
+    # The first standardized coefficient is the mean output, which the scales leave as it is.
+    error, curvature = (sums["finishing_mean"] / MEAN_WEIGHTS)[:2].tolist()
+    curvature = max(curvature, mean_noise / MEAN_WEIGHTS[1]) * state.curvature_unit
+    bias_step = error * state.mean_error_limit / curvature
+    if not task_type.is_continuous:
+        bias_step = min(max(bias_step, -1), 1)
+    mean_output = compute_dot(factor[:, 0], np.array(state.coefficients)) - gain * bias_step
+    fold_matrix, fold_term = measurement.get_model(1, basis)
+    fold_mean = compute_dot(factor[:, 0], np.array(state.fold_coefficients))
+    fold_step = (fold_term[0] - fold_matrix[0, 1] * fold_scale) / fold_matrix[0, 0] - fold_mean
+    state = replace(
+        state,
+        round_count=state.round_count + 1,
+        coefficients=_convert_triple(multiply_arrays(basis.T, np.r_[mean_output, scales])),
+        fold_coefficients=_convert_triple(
+            multiply_arrays(basis.T, np.array([fold_mean + min(max(fold_step, -2), 2), fold_scale, 0]))
+        ),
+        basis=_convert_matrix(basis),
+        error_scale=min(max(math.sqrt(dispersion * mean_curvature), _SCALE_RANGE[0]), _SCALE_RANGE[1]),
+        weight_sum=weight_sum,
+        means=tuple(values.tolist()),
+        evidence=min(evidence, _MAXIMUM_VALUE),
+    )
+    if state.path_limit and state.round_count <= _TRANSIENT_ROUND_COUNT:
+        limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
+        state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
+    return _set_limits(state, task_type, head, event_count)
+
+
+def _estimate_scales(
+    measurement: _Measurement,
+    factor: Doubles,
+    *,
+    has_path: bool,
+    held_out_fraction: float,
+    dispersion: float,
+    noise_variance: float,
+    loss_unit: float,
+) -> tuple[Doubles, float, float]:
+    """Return the posterior mean of the two standardized coefficients, the folds' own, and the evidence.
+
+    The second coefficient is that of the part of the head's output that the path does not predict, so both
+    have independent likelihoods.
+    """
+
+    def estimate_coefficient(curvature: float, term: float) -> tuple[float, float]:
+        curvature = max(curvature, _SCALE_RANGE[0])
+        return term / curvature, (dispersion * curvature + noise_variance) / (curvature * curvature)
+
+    basis = invert_matrix(factor)
+    matrix, term = (held_out_fraction * part for part in measurement.get_model(0, basis))
+    path_estimate, path_variance = estimate_coefficient(matrix[1, 1], term[1])
+    head_estimate, head_variance = estimate_coefficient(matrix[2, 2], term[2])
+    matrix, term = measurement.get_model(1, basis)
+    slope = matrix[0, 1] / matrix[0, 0]
+    fold_estimate, fold_variance = estimate_coefficient(
+        matrix[1, 1] - slope * matrix[0, 1], term[1] - slope * term[0]
+    )
+    grid, fold_variance = np.arange(_GRID_SIZE) / (_GRID_SIZE - 1), _FOLD_VARIANCE_FACTOR * fold_variance
+    head_scales = grid * _MAXIMUM_HEAD_SCALE * factor[2, 2]
+    default = min(_DEFAULT_HEAD_SCALE * factor[2, 2], _HARMLESS_SCALE / math.sqrt(loss_unit))
+    head_scales = np.append(head_scales, default)
+    head_mean, head_evidence = _compute_posterior(
+        head_scales, [(head_estimate, head_variance)], _PRIOR_SCALES[1] / math.sqrt(loss_unit)
+    )
+    if not has_path:
+        return np.array([0.0, head_mean]), 0.0, head_evidence
+    path_scales = grid * max(2 * fold_estimate, 2 * factor[2, 1], 3 * math.sqrt(min(fold_variance, 1)))
+    path_scales = np.append(path_scales, 0)
+    fold_variances = fold_variance + _FOLD_ERROR * _FOLD_ERROR * path_scales * path_scales
+    path_mean, path_evidence = _compute_posterior(
+        path_scales,
+        [
+            (path_estimate, path_variance),
+            (_FOLD_GAIN * fold_estimate, _FOLD_GAIN * _FOLD_GAIN * fold_variances),
+        ],
+        _PRIOR_SCALES[0] / math.sqrt(loss_unit),
+    )
+    fold_scale = min(max(fold_estimate, 0), 3 * path_mean)
+    return np.array([path_mean, head_mean]), fold_scale, path_evidence + head_evidence
+
+
+def _compute_posterior(
+    grid: Doubles, estimates: list[tuple[float, float | Doubles]], prior_scale: float
+) -> tuple[float, float]:
+    """Return the posterior mean, and twice the log likelihood ratio of the best value against 0.
+
+    `grid` has evenly spaced values from 0, and then the default.
+    """
+    deviances = sum_rows(np.array([(grid - mean) * (grid - mean) / variance for mean, variance in estimates]))
+    weights = 1 / (grid * grid + prior_scale * prior_scale)
+    weights[-1] = (_DEFAULT_ODDS + _RANGE_ODDS * grid[-2] / prior_scale) * math.fsum(weights[:-1].tolist())
+    weights *= approximate_exponential((deviances.min() - deviances) / 2)
+    return compute_dot(weights, grid) / math.fsum(weights.tolist()), float(deviances[0] - deviances.min())
+
+
+def _convert_triple(values: Doubles) -> Triple:
+    first, second, third = values.clip(-_MAXIMUM_VALUE, _MAXIMUM_VALUE).tolist()
+    return first, second, third
+
+
+def _convert_matrix(matrix: Doubles) -> Matrix:
+    first, second, third = map(_convert_triple, matrix)
+    return first, second, third

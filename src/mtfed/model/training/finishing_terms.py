@@ -1,0 +1,87 @@
+"""Each subject's terms of a finishing round. `mtfed.learning.stacking` reads their sums."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.learning.stacking import (
+    CURVATURE_BOUND,
+    FULL_WEIGHT_NORM,
+    GRADIENT_BOUND,
+    INPUT_WEIGHTS,
+    MEAN_BOUND,
+    MEAN_WEIGHTS,
+)
+from mtfed.model.losses import TaskLoss
+from mtfed.protocol.finishing import FinishingState
+from mtfed.tasks.statistics import Doubles
+
+BOUNDS = {
+    "validation_gradient": GRADIENT_BOUND,
+    "fold_gradient": GRADIENT_BOUND,
+    "finishing_curvature": CURVATURE_BOUND,
+    "finishing_mean": MEAN_BOUND,
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class ScoredRows:
+    """One task's rows, in float64."""
+
+    head_outputs: Tensor
+    path_outputs: Tensor
+    fold_outputs: Tensor
+    """Those of the path's fold model that omits the row's subject."""
+    targets: Tensor
+    weights: Tensor
+    """Over the federation, a subject's weights add up to 1 on average."""
+    subject_indexes: Tensor
+    is_held_out: bool
+    """Whether the encoder cannot have memorized the subjects."""
+
+
+def compute_finishing_terms(state: FinishingState, loss: TaskLoss, rows: ScoredRows) -> dict[str, Doubles]:
+    """Return each field's `[subject_count, value_count]`. A subject's terms depend on no other subject."""
+
+    def sum_subjects(values: Tensor) -> Tensor:
+        sums = values.new_zeros(int(rows.subject_indexes.numpy().max(initial=-1)) + 1, values.shape[1])
+        return sums.index_add_(0, rows.subject_indexes, rows.weights[:, None] * values)
+
+    def evaluate_model(path: Tensor, coefficients: tuple[float, ...], size: int) -> list[Tensor]:
+        """Return each row's error, curvature, and their products with `size` standardized values."""
+        ones, limit = torch.ones_like(path), state.path_limit
+        values = torch.stack([ones, path.clamp(-limit, limit), rows.head_outputs], dim=1)
+        outputs = (values @ values.new_tensor(coefficients))[:, None]
+        errors = loss.compute_gradients(outputs, rows.targets[:, None])
+        curvatures = loss.compute_curvatures(outputs) / state.curvature_unit
+        inputs = (values @ values.new_tensor(INPUT_WEIGHTS[:, None] * state.basis).T)[:, :size]
+        weighted = inputs / (inputs[:, 1:].norm(dim=1, keepdim=True) / FULL_WEIGHT_NORM).clamp(min=1)
+        first, second = np.triu_indices(size)
+        products = curvatures * weighted[:, first] * inputs[:, second]
+        return [errors, curvatures, errors / state.error_limit * weighted, products]
+
+    errors, curvatures, gradients, products = evaluate_model(rows.path_outputs, state.coefficients, 3)
+    fold_errors, fold_curvatures, fold_gradients, fold_products = evaluate_model(
+        rows.fold_outputs, state.fold_coefficients, 2
+    )
+    is_held_out, ones = rows.is_held_out, torch.ones_like(errors)
+    kept_errors = state.kept_error_fraction * loss.compute_gradients(rows.head_outputs, rows.targets)[:, None]
+    means = [
+        sum_subjects((errors - kept_errors) / state.mean_error_limit).clamp(-1, 1),
+        sum_subjects(curvatures),
+        sum_subjects((errors if is_held_out else fold_errors) / state.error_limit).square().clamp(max=1),
+        sum_subjects(curvatures if is_held_out else fold_curvatures),
+        sum_subjects(torch.cat([ones, ones * is_held_out], dim=1)),
+    ]
+    # The error keeps its part of the bound, because scaling down a long stay's would bias the mean.
+    errors, others = (torch.cat(means, dim=1) * torch.tensor(MEAN_WEIGHTS)).tensor_split([1], dim=1)
+    others /= (others.norm(dim=1, keepdim=True) / (MEAN_BOUND**2 - errors.square()).sqrt()).clamp(min=1)
+    terms = [
+        sum_subjects(gradients * is_held_out),
+        sum_subjects(fold_gradients * (not is_held_out)),
+        sum_subjects(torch.cat([products, fold_products * (not is_held_out)], dim=1)),
+        torch.cat([errors, others], dim=1),
+    ]
+    return {field: values.numpy() for field, values in zip(BOUNDS, terms, strict=True)}

@@ -1,0 +1,184 @@
+"""A site's sums for the linear paths in a training round, and for the heads in a finishing round."""
+
+import dataclasses
+from collections.abc import Collection, Iterator
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec.linear_paths import BIAS_INDEX, WEIGHT_INDEXES
+from mtfed.data.dataset import Dataset
+from mtfed.learning.linear_path import FOLD_COUNT, create_fold_models, get_row_gain, list_path_fields
+from mtfed.model.evaluation import gather_features, stack_heads
+from mtfed.model.linear_path import filter_features
+from mtfed.model.losses import create_task_loss
+from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms
+from mtfed.model.training.local_round import RoundContext
+from mtfed.model.training.path_terms import compute_path_terms, get_path_bounds
+from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT
+from mtfed.model.training.subject_rows import (
+    SUBJECT_ROW_COUNT,
+    SubjectRows,
+    draw_subject_rows,
+    iterate_blocks,
+)
+from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
+from mtfed.model.training.targets import correct_selection_bias, scale_labels
+
+
+def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
+    directive = context.directive
+    states = {name: state for name, state in directive.path_states.items() if name in context.statistics}
+    sums = {
+        (name, field): BoundedSum.create_empty(name, field, length, get_path_bounds(state)[field])
+        for name, state in states.items()
+        for field, length in list_path_fields(state, context.dataset.training.features.shape[1]).items()
+    }
+    if states and not context.has_budget:
+        dataset = context.dataset.training
+        rows, factors = _draw_rows(context, dataset, states, HEAD_ROWS_PER_SUBJECT)
+        paths = {name: torch.tensor(context.inputs.base.linear_paths.get(name, ())) for name in states}
+        folds = _assign_folds(context, dataset, rows)
+        for block in iterate_blocks(context, rows, HEAD_ROWS_PER_SUBJECT // 2):
+            inputs = filter_features(gather_features(dataset.features, rows.rows[block], torch.device("cpu")))
+            for name, state in states.items():
+                is_drawn, targets, weights = _select_task(context, rows, name, block)
+                terms = compute_path_terms(
+                    state,
+                    paths[name],
+                    create_task_loss(directive.tasks[name]),
+                    inputs=inputs[is_drawn],
+                    targets=targets,
+                    weights=weights,
+                    folds=folds[block][is_drawn],
+                    row_gain=get_row_gain(directive.get_task_state(name)),
+                )
+                for field, values in terms.items():
+                    sums[name, field].add_subjects(
+                        values.numpy(), rows.subject_indexes[block][is_drawn.numpy()]
+                    )
+            context.inputs.report_progress()
+        sums = {
+            key: dataclasses.replace(item, expansion_factor=factors[item.task]) for key, item in sums.items()
+        }
+    yield from sums.values()
+
+
+def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
+    """A privacy budget bounds what the encoder can memorize, so all of that site's subjects are held out."""
+    directive, site = context.directive, context.dataset
+    states = {name: state for name, state in directive.finishing_states.items() if name in context.statistics}
+    if not states:
+        return
+    rows, factors = _draw_rows(context, site.training, states, SUBJECT_ROW_COUNT)
+    parts = [_score_rows(context, site.training, rows, is_held_out=context.has_budget)]
+    if not context.has_budget:
+        rows = _draw_rows(context, site.validation, states, SUBJECT_ROW_COUNT, draws_all=True)[0]
+        parts.append(_score_rows(context, site.validation, rows, is_held_out=True))
+    for name, state in states.items():
+        loss, scored = create_task_loss(directive.tasks[name]), parts[0][name]
+        if not context.has_budget:
+            bias, path_scale, head_scale = state.coefficients
+            path_outputs = scored.path_outputs.clamp(-state.path_limit, state.path_limit)
+            outputs = bias + path_scale * path_outputs + head_scale * scored.head_outputs
+            targets = correct_selection_bias(context, name, outputs, scored.targets, scored.weights)
+            parts[0][name] = dataclasses.replace(scored, targets=targets)
+        terms = [compute_finishing_terms(state, loss, part[name]) for part in parts]
+        for field, bound in BOUNDS.items():
+            # Every validation subject is drawn, and only they have terms in their own field.
+            factor = 1.0 if field == "validation_gradient" else factors[name]
+            values = np.concatenate([terms[0][field], *(part[field] / factor for part in terms[1:])])
+            yield SubjectSum(
+                task=name,
+                field=field,
+                terms=values,
+                subject_ids=np.arange(len(values)),
+                bound=bound,
+                spends_budget=field != "fold_gradient",
+                expansion_factor=factor,
+            )
+
+
+def _draw_rows(
+    context: RoundContext, dataset: Dataset, names: Collection[str], limit: int, *, draws_all: bool = False
+) -> tuple[SubjectRows, dict[str, float]]:
+    """Return rows of the tasks `names`, and how many subjects each task's drawn ones stand for."""
+    factors = dict.fromkeys(names, 1.0)
+    labels = {name: np.full(dataset.row_count, np.nan, np.float32) for name in context.statistics}
+    labels |= {name: dataset.labels[name] for name in names if name in dataset.labels}
+    if not (draws_all or context.has_budget):
+        factors = {name: context.sampler.compute_expansion_factor(name) for name in names}
+    if max(factors.values()) > 1:
+        subjects, indexes = np.unique(dataset.subject_ids, return_inverse=True)
+        draws = KeyedNoise(derive_key(context.key, "subjects"), subjects).draw_uniform()[indexes]
+        labels |= {name: np.where(draws * factors[name] < 1, labels[name], np.nan) for name in names}
+    dataset = dataclasses.replace(dataset, labels=labels)
+    rows = draw_subject_rows(dataset, context.directive, context.key, limit)
+    if not context.has_budget:  # The heads have trained on these targets, which can have a wider range.
+        targets = scale_labels(dataset, context.directive, rows.rows)
+        rows = dataclasses.replace(rows, targets=rows.targets.where(rows.targets.isnan(), targets))
+    return rows, factors
+
+
+def _assign_folds(context: RoundContext, dataset: Dataset, rows: SubjectRows) -> Tensor:
+    """Return each row's fold, which depends only on its subject."""
+    key, subjects = derive_key(context.secret_seed, "folds"), np.unique(dataset.subject_ids[rows.rows])
+    return torch.from_numpy(
+        FOLD_COUNT * KeyedNoise(key, subjects).draw_uniform()[rows.subject_indexes]
+    ).long()
+
+
+def _select_task(
+    context: RoundContext, rows: SubjectRows, name: str, block: slice = slice(None)
+) -> tuple[Tensor, Tensor, Tensor]:
+    """Return which rows of `block` were drawn for the task, and their targets and weights."""
+    index, row_ratio = list(context.statistics).index(name), context.directive.get_task_state(name).row_ratio
+    is_drawn = ~rows.targets[block, index].isnan()
+    counts, indexes = (
+        rows.row_counts[block, index][is_drawn],
+        torch.from_numpy(rows.subject_indexes[block])[is_drawn],
+    )
+    # Until the federation has measured its row ratio, every subject counts equally.
+    return (
+        is_drawn,
+        rows.targets[block, index][is_drawn],
+        counts / (row_ratio or indexes.bincount(counts)[indexes]),
+    )
+
+
+@torch.no_grad()
+def _score_rows(
+    context: RoundContext, dataset: Dataset, rows: SubjectRows, *, is_held_out: bool
+) -> dict[str, ScoredRows]:
+    encoder, base, states = context.encoder, context.inputs.base, context.directive.finishing_states
+    names = [name for name in states if name in context.statistics]
+    heads = torch.from_numpy(stack_heads(encoder.layout, base, names))
+    models = {
+        index: torch.from_numpy(create_fold_models(base.linear_paths[name])).float()
+        for index, name in enumerate(names)
+        if states[name].path_limit
+    }
+    head_outputs = torch.empty(len(rows.rows), len(names), dtype=torch.float64)
+    fold_outputs = torch.zeros(len(rows.rows), len(names), FOLD_COUNT, dtype=torch.float64)
+    with encoder.bind_parameters(torch.tensor(base.encoder, device=encoder.device)):
+        for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT // 2):
+            features = gather_features(dataset.features, rows.rows[block], encoder.device)
+            inputs = filter_features(features).cpu() if models else features
+            for index, model in models.items():
+                fold_outputs[block, index] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
+            head_outputs[block] = encoder.embed(features).cpu() @ heads[:, :-1].T + heads[:, -1]
+    folds, scored = _assign_folds(context, dataset, rows), {}
+    for index, name in enumerate(names):
+        is_drawn, targets, weights = _select_task(context, rows, name)
+        scored[name] = ScoredRows(
+            head_outputs=head_outputs[is_drawn, index],
+            path_outputs=fold_outputs[is_drawn, index].mean(1),
+            fold_outputs=fold_outputs[is_drawn, index, folds[is_drawn]],
+            targets=targets.double(),
+            weights=weights.double(),
+            subject_indexes=torch.from_numpy(rows.subject_indexes)[is_drawn],
+            is_held_out=is_held_out,
+        )
+    return scored

@@ -1,0 +1,55 @@
+"""A task's progress within one cycle. The task's sites compute their sums from it."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from mtfed.protocol.base import Count, Finite, Fraction, NonNegative, Positive, Struct
+
+Triple = tuple[Finite, Finite, Finite]
+Matrix = tuple[Triple, Triple, Triple]
+
+
+class PathState(Struct, frozen=True, kw_only=True):
+    """See `mtfed.learning.linear_path`."""
+
+    cycle_version: Count
+    """The cycle's `base_version`."""
+    round_count: Count = 0
+    input_norm: Positive
+    """The RMS norm of a row's inputs, after the subtraction of the path's center."""
+    error_limit: Positive = 1.0
+    """With the usual input norm, a subject's error is clipped to this."""
+    curvature: Positive = 1.0
+    """The expected mean curvature of the loss."""
+    step_size: NonNegative = 0.0
+
+
+class FinishingState(Struct, frozen=True, kw_only=True):
+    """See `mtfed.learning.stacking`. A `Triple` has an entry for 1, the path's output and the head's."""
+
+    cycle_version: Count
+    round_count: Count = 0
+    coefficients: Triple
+    """They give the finished head's output."""
+    fold_coefficients: Triple
+    """The same for a subject that the encoder has trained on, so the head's coefficient is 0."""
+    basis: Matrix
+    """Its lower triangle maps the three values to uncorrelated ones with variance 1."""
+    path_limit: NonNegative
+    """The largest magnitude of the path's output. It is 0 without a path."""
+    error_scale: Positive
+    """The RMS of a subject's summed errors."""
+    error_limit: Positive
+    mean_error_limit: Positive
+    """The largest summed error that counts for the scales, and for the bias."""
+    curvature_unit: Positive
+    kept_error_fraction: Fraction = 0.0
+    """The bias keeps this part of the unfinished head's mean error, which may be that of absent sites."""
+    weight_sum: NonNegative = 0.0
+    means: Annotated[tuple[Finite, ...], Meta(max_length=64)] = ()
+    """The running means of the rounds' measurements, and the weight of those rounds."""
+    evidence: NonNegative = 0.0
+    """The square of the z-score by which the best coefficients beat a constant on held-out subjects."""
+    is_complete: bool = False
+    """Whether the head has these coefficients."""

@@ -1,0 +1,85 @@
+"""The scale and the bias that finishing rounds give a head with fixed outputs, under the default noise."""
+
+import numpy as np
+import pytest
+import torch
+from scipy.special import expit
+
+from mtfed.learning.stacking import ROUND_COUNT, advance_finishing, start_finishing
+from mtfed.model.losses import create_task_loss
+from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms
+from mtfed.model.training.subject_sums import sum_bounded_terms
+from mtfed.protocol.learning import TaskState
+from mtfed.tasks.statistics import NOISE_RATIO
+from tests.learning.linear_sites import BINARY, REGRESSION
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
+    """Return the bias and the scale of `outputs`. The first tenth of the subjects is for validation."""
+    loss, generator, count = create_task_loss(task), np.random.default_rng([seed, 1]), len(labels) // 10
+    parts = [
+        ScoredRows(
+            head_outputs=torch.tensor(outputs[part]),
+            path_outputs=torch.zeros(len(labels[part])).double(),
+            fold_outputs=torch.zeros(len(labels[part])).double(),
+            targets=torch.tensor(labels[part]).double(),
+            weights=torch.ones(len(labels[part])).double(),
+            subject_indexes=torch.arange(len(labels[part])),
+            is_held_out=is_held_out,
+        )
+        for part, is_held_out in ((slice(count), True), (slice(count, None), False))
+    ]
+    options = {
+        "task_type": loss.task_type,
+        "head": TaskState(row_ratio=1, output_mean=outputs.mean(), output_variance=outputs.var()),
+        "event_count": len(labels) * min(labels.var(), 0.25),
+    }
+    state = start_finishing(0, squared_error=labels.var(), has_path=False, **options)
+    for _ in range(ROUND_COUNT):
+        terms, sums = [compute_finishing_terms(state, loss, part) for part in parts], {}
+        for field, bound in BOUNDS.items():
+            values = np.concatenate([part[field] for part in terms])
+            noise = noise_ratio * bound * generator.normal(size=values.shape[1])
+            sums[field] = sum_bounded_terms(values, np.arange(len(values)), bound) + noise
+        state = advance_finishing(state, sums, noise_ratio=noise_ratio, weight=1.0, **options)
+    return state.coefficients[::2]
+
+
+def draw_labels(task, outputs, generator):
+    if task is BINARY:
+        return np.float64(generator.random(len(outputs)) < expit(outputs))
+    return outputs + generator.normal(size=len(outputs))
+
+
+@pytest.mark.parametrize("task", [BINARY, REGRESSION], ids=["binary", "regression"])
+@pytest.mark.parametrize("scale", [0.3, 1.0, 1.3])
+def test_a_head_gets_the_scale_and_the_bias_of_its_labels(task, scale):
+    generator = np.random.default_rng(0)
+    outputs = generator.normal(-2, 1.2 / scale, 40_000)
+    labels = draw_labels(task, scale * outputs + 0.5, generator)
+    np.testing.assert_allclose(finish_head(task, outputs, labels), [0.5, scale], atol=0.08 * scale + 0.05)
+
+
+@pytest.mark.parametrize("task", [BINARY, REGRESSION], ids=["binary", "regression"])
+def test_a_head_that_has_only_memorized_its_subjects_seldom_has_evidence(task):
+    scales = []
+    for seed in range(200):
+        generator = np.random.default_rng(seed)
+        labels = draw_labels(task, np.zeros(1000), generator)
+        standardized = (labels - labels.mean()) / labels.std()
+        outputs = np.r_[generator.normal(size=100), standardized[100:]]
+        scales.append(finish_head(task, outputs, labels, seed=seed)[1])
+    assert np.count_nonzero(scales) <= 12 and np.mean(np.square(scales)) < 0.004
+
+
+def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task():
+    """Any 30 of 180 sites add all of the noise, and 15 of their 1,800 subjects are positive."""
+    outputs, labels = np.random.default_rng(0).normal(-4, 0.5, 1800), np.float64(np.arange(1800) % 120 == 0)
+    heads = (
+        finish_head(BINARY, outputs, labels, seed=seed, noise_ratio=NOISE_RATIO * 6**0.5)
+        for seed in range(96)
+    )
+    ratios = [expit(bias + scale * outputs).mean() / labels.mean() for bias, scale in heads]
+    assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
