@@ -118,7 +118,7 @@ class Federation:
         self.manifest = create_genesis_manifest(self.definition, settings=self.settings, model=self.model)
         self.optimizer_state = None
         self.initial_encoder = self.model.encoder
-        self.retraining_count = 0
+        self.retraining_count = self.forgetting_count = 0
 
     def plan_round(self, *, previous_quorums=None):
         return plan_round(
@@ -130,6 +130,7 @@ class Federation:
             label_counts=self.label_counts,
             previous_quorums=previous_quorums,
             retraining_count=self.retraining_count,
+            forgetting_count=self.forgetting_count,
         )
 
     def create_result(self, plan, site_id):

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.admin import invariants
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.stacking import ROUND_COUNT
@@ -510,3 +511,42 @@ def test_an_outdated_head_at_its_quorum_starts_a_cycle_or_has_a_retry_version(se
         is_due &= get_retry_version(read_state(manifest).cycle, manifest, "rare") is None
         due_count += is_due
     assert due_count
+
+
+def test_an_outdated_head_stays_stale_until_a_comparison_finds_it_as_good_as_its_challenger(monkeypatch):
+    monkeypatch.setattr("mtfed.learning.challenger.prefers_challenger", lambda *_, **__: False)
+    federation = ValidatingFederation()
+    federation.run_rounds(2)
+    federation.finish_cycle(site_ids=SITE_IDS[3:])
+    while not read_state(federation.manifest).cycle.outcome:
+        assert federation.manifest.heads["rare"].state == "stale"
+        federation.run_rounds(1)
+    assert federation.run_rounds(5) == [] and federation.manifest.heads["rare"].is_converged
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_outages_and_commands_keep_the_audits_invariants_and_end_converged(seed):
+    federation, generator = ValidatingFederation(), np.random.default_rng(seed)
+    is_down, outcomes = False, set()
+    for index in range(400):
+        is_calm = index >= 250
+        is_down = not is_calm and is_down ^ (generator.random() < 0.05)
+        event = -1 if is_calm else generator.integers(150)
+        federation.retraining_count += int(event == 0)
+        federation.forgetting_count += int(event == 1)
+        if event == 2:
+            federation.add_task(SITE_IDS[2:5])
+        if event in (3, 4):
+            federation.settings = Settings(tasks=TASKS if event == 3 else {"common": TASKS["common"]})
+        parent = federation.model
+        federation.run_rounds(
+            1, site_ids=sorted(federation.plan_round().members.keys() - SITE_IDS[: 3 * is_down])
+        )
+        manifest, model, state = federation.manifest, federation.model, read_state(federation.manifest)
+        tasks = invariants.list_unchanged_tasks(manifest)
+        assert not list(invariants._check_quorums(manifest))
+        assert not list(invariants.check_unchanged_heads(federation.layout, manifest, tasks, parent, model))
+        assert bool(model.challenger) == bool(state.incumbent)
+        outcomes.add(state.cycle.outcome)
+    assert "promoted" in outcomes and state.forgotten_count == federation.forgetting_count
+    assert all(head.is_converged for head in manifest.heads.values())

@@ -13,7 +13,7 @@ from mtfed.codec import (
     serialize_model,
 )
 from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
-from mtfed.codec.step import encode_head_step
+from mtfed.codec.step import amend_step
 from mtfed.protocol.definition import Layout, TensorSpec
 from mtfed.protocol.errors import FormatError
 
@@ -29,7 +29,11 @@ def apply_action(model, action, values=None, **fields):
 
 
 def train_challenger():
-    return apply_step(LAYOUT, apply_action(INCUMBENT, "seed", seed=7), encode_head_step(LAYOUT, NEW_HEADS))
+    return apply_step(
+        LAYOUT,
+        apply_action(INCUMBENT, "seed", seed=7),
+        amend_step(LAYOUT, UNCHANGED_STEP, heads=NEW_HEADS, linear_paths={}),
+    )
 
 
 def test_a_challenger_starts_from_a_seed_from_values_or_from_the_incumbent():
@@ -50,7 +54,7 @@ def test_a_promotion_replaces_the_encoder_and_the_heads_together():
     model = train_challenger()
     assert hash_model(apply_action(model, "promote")) == hash_model(model.challenger)
     promoted = apply_action(model, "promote", removed_tasks=("stay",))
-    assert list(promoted.heads) == list(promoted.training_heads) == ["death"]
+    assert list(promoted.heads) == ["death"]
 
 
 def test_a_snapshot_has_the_challenger():

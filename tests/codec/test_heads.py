@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from mtfed import codec
+from mtfed.codec.framing import encode_header
 from mtfed.codec.migration import IndexRun, Migration, TensorMapping, migrate_heads
-from mtfed.codec.step import encode_head_step
 from mtfed.protocol.definition import ModelSpecification, Subspace
 from mtfed.protocol.errors import FormatError
 from tests.codec.samples import SMALL_LAYOUT, create_delta
@@ -27,11 +27,17 @@ def encode_step(training_heads):
     )
 
 
-@pytest.mark.parametrize(
-    "step", [encode_step(HEADS), encode_head_step(SMALL_LAYOUT, HEADS)], ids=["full", "heads"]
-)
-def test_each_head_keeps_its_outputs_through_a_step_and_a_snapshot(step):
-    model = codec.apply_step(SMALL_LAYOUT, PARENT, step)
+def test_a_stored_step_of_version_4_replaces_heads_and_discards_the_pending_change():
+    parent, head = codec.apply_step(SMALL_LAYOUT, PARENT, encode_step(HEADS)), np.full(5, 2, np.float32)
+    model = codec.apply_step(
+        SMALL_LAYOUT, parent, b"MTFS\x04" + encode_header({"tasks": ["death"]}) + head.tobytes()
+    )
+    assert model.heads["death"].tolist() == model.training_heads["death"].tolist() == head.tolist()
+    assert model.encoder is parent.encoder and parent.pending_change and not model.pending_change
+
+
+def test_each_head_keeps_its_outputs_through_a_step_and_a_snapshot():
+    model = codec.apply_step(SMALL_LAYOUT, PARENT, encode_step(HEADS))
     parsed = codec.parse_model(SMALL_LAYOUT, codec.serialize_model(model))
     assert codec.hash_model(parsed) == codec.hash_model(model)
     for heads in (parsed.heads, parsed.training_heads):

@@ -32,7 +32,7 @@ def test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it
     manifest = federation.run_round()
     assert (read_state(manifest).cycle.reason, manifest.heads["rare"].state) == (
         CycleReason.RETURN,
-        "fresh",
+        "stale",
     )
     finish_cycle(federation)
     assert federation.manifest.heads["rare"].state == "converged"

@@ -94,6 +94,7 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
             yield f"the masks of head {task} were released with {len(sites)} updates, below its quorum"
         is_withheld = bool(head.is_below_minimum) and not is_released
         is_outdated = bool(head.is_outdated) and manifest.step_hash == codec.UNCHANGED_STEP_HASH
+        is_outdated &= head.is_stale or bool(head.is_converged)  # Otherwise a challenger has the updates.
         if head.is_stale != (len(sites) < head.quorum or is_withheld or is_outdated):
             state = "stale" if head.is_stale else "fresh"
             yield f"head {task} is {state} with {len(sites)} updates and a quorum of {head.quorum}"

@@ -171,9 +171,10 @@ def _create_head_record(
     sealed: SealedRound, release: Release, step: Step, model: Model, task: str
 ) -> HeadRecord:
     plan, site_ids, has_sum = sealed.plan, sealed.task_sites[task], task in sealed.sums.tasks
+    has_ended = get_directive(plan).cycle.has_ended
     record = HeadRecord(
         quorum=plan.quorums.heads[task],
-        is_stale=not has_sum or task in step.outdated_tasks,
+        is_stale=not has_sum or (has_ended and task in step.outdated_tasks),
         is_outdated=task in step.outdated_tasks or UNSET,
         changed_version=_get_changed_version(sealed, model, task),
     )
@@ -186,17 +187,17 @@ def _create_head_record(
             or (was_below_minimum and not has_sum)
             or UNSET,
         )
+    is_complete = bool(has_ended or sealed.incumbent or model.challenger)
     record = replace(
         record,
         site_weights=normalize_weights(list_subject_counts(plan, task, site_ids)),
         parent_validation=step.validations.get(task),
+        lacks_evidence=(is_complete and model.is_constant(task)) or UNSET,
     )
     if task in step.changed_heads:
         changed_version = record.changed_version if model.challenger else plan.base_version + 1
         return replace(record, changed_version=changed_version, lending_tasks=step.changed_heads[task])
-    if not get_directive(plan).cycle.has_ended:
-        return record
-    return replace(record, is_converged=True, lacks_evidence=model.is_constant(task) or UNSET)
+    return replace(record, is_converged=has_ended or UNSET)
 
 
 def _complete_state(

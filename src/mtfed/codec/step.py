@@ -40,7 +40,7 @@ from mtfed.protocol.manifest import VersionRecord
 _AMENDED_STEP_PREAMBLE = b"MTFS\x05"
 """It has heads and linear paths, which replace those that result from the step after them."""
 _HEAD_STEP_PREAMBLE = b"MTFS\x04"
-"""It has one vector for each task, and no pending change."""
+"""It has one vector for each task, and no pending change. Only stored steps have this version."""
 _PREAMBLE = b"MTFS\x03"
 _VERSION_2_PREAMBLE = b"MTFS\x02"
 """It has no subspace, and is never `UNCHANGED_STEP`."""
@@ -105,16 +105,6 @@ def encode_step(
         thread_count=thread_count,
     )
     return b"".join([_PREAMBLE, encode_header(header), *vectors, encode_header(change_header), delta])
-
-
-def encode_head_step(layout: Layout, heads: Mapping[str, Vector]) -> bytes:
-    """Encode a step that keeps the parent's encoder and discards its pending change.
-
-    Each of `heads` replaces both the task's head and its training head.
-    """
-    header = _StepHeader(tasks=tuple(sorted(heads)), output_counts=list_output_counts(heads))
-    vectors = encode_heads(heads, layout.head_size, header.output_counts)
-    return b"".join([_HEAD_STEP_PREAMBLE, encode_header(header), *vectors])
 
 
 def amend_step(

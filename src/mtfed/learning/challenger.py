@@ -27,6 +27,7 @@ _GAIN_PRIORS = {False: (0.0, 0.015), True: (0.03, 0.03)}
 """The mean and the standard deviation of a task's gain, by whether its data has changed."""
 _OUTLIER_ERROR_COUNT = 3
 """A gain that is more standard errors than this from the mean widens its own prior."""
+_CONFIRMING_ERROR_COUNT = 2
 _NEW_HEAD_GAIN = 0.2
 """The gain of a task for which only the challenger has a head."""
 _TOLERATED_LOSS = 0.02
@@ -195,7 +196,16 @@ class ComparisonPhase:
 
 def _discard_challenger(state: LearnerState, cycle: Cycle, outcome: Outcome) -> tuple[Step, LearnerState]:
     step = Step(data=encode_challenger_step(ChallengerStep(action="discard")))
-    return step, restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome)))
+    assert state.incumbent is not None
+    # A head that is as good as one trained on all labels is no reason for another cycle.
+    confirmed_tasks = {
+        task
+        for task, gain in cycle.gains.items()
+        if task not in cycle.outdated_tasks and gain.value < _CONFIRMING_ERROR_COUNT * gain.standard_error
+    }
+    outdated_tasks = tuple(task for task in state.incumbent.outdated_tasks if task not in confirmed_tasks)
+    incumbent = replace(state.incumbent, outdated_tasks=outdated_tasks)
+    return step, restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome), incumbent=incumbent))
 
 
 def _estimate_gains(state: LearnerState, sealed: SealedRound) -> dict[str, PairedGain]:

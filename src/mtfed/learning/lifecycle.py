@@ -69,6 +69,8 @@ class CycleLearner:
         state = replace(_record_round(state, sealed), validations=state.validations | validations)
         if sealed.incumbent and not state.incumbent:
             state = expire_validations(state)
+        if sealed.incumbent or state.incumbent:
+            step = dataclasses.replace(step, outdated_tasks=_list_outdated_tasks(state, sealed))
         summaries = {task: item.summary for task, item in validations.items()}
         return dataclasses.replace(step, validations=summaries), state
 
@@ -137,6 +139,13 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
     ):
         return start_challenger(state, replace(cycle, peak_rate=RESTART_PEAK_RATE))
     return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
+
+
+def _list_outdated_tasks(state: LearnerState, sealed: SealedRound) -> set[str]:
+    """Return those of the served model, after a round that started, trained or ended a challenger."""
+    assert state.cycle is not None
+    tasks = {task for task, head in sealed.base.heads.items() if head.changed_version}
+    return tasks.intersection((state.incumbent or state.cycle).outdated_tasks)
 
 
 def _record_round(state: LearnerState, sealed: SealedRound) -> LearnerState:

@@ -25,7 +25,7 @@ class IncludedUpdate(Struct, frozen=True, kw_only=True):
 class HeadRecord(Struct, frozen=True, kw_only=True):
     quorum: PositiveCount
     is_stale: bool
-    """Whether the head missed its quorum or `is_outdated`, and is therefore bit-identical to its parent."""
+    """Whether the round applied no update to the head or its challenger. Both equal their parent's."""
     changed_version: Count
     """The version at which the head last changed."""
     site_weights: dict[Name, NonNegative] = {}
@@ -40,18 +40,21 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     is_converged: bool | UnsetType = UNSET
     """Whether the head met its quorum in a validation round, which changes no head."""
     lacks_evidence: bool | UnsetType = UNSET
-    """Whether a converged head predicts only its mean, because no held-out subjects have shown more."""
+    """Whether a completed head predicts only its mean, because no held-out subjects have shown more."""
     is_below_minimum: bool | UnsetType = UNSET
     """Whether the key holders have found too few subjects in a class since the head was last not stale."""
     is_outdated: bool | UnsetType = UNSET
     """Whether a cycle has ended without fitting the head to its encoder. The head then stays stale in
-    validation rounds, and the first one that has its quorum starts a cycle."""
+    validation rounds, and the first one that has its quorum starts a cycle. While that trains a challenger,
+    the head has updates and so is not `is_stale`, but its `state` stays stale."""
 
     @property
     def state(self) -> str:
         """A head is `untrained` in version 0, and in a migration that resets it."""
-        if self.is_stale or not self.changed_version:
-            return "stale" if self.is_stale else "untrained"
+        if self.is_stale or self.is_outdated:
+            return "stale"
+        if not self.changed_version:
+            return "untrained"
         return "no_evidence" if self.lacks_evidence else "converged" if self.is_converged else "fresh"
 
     @property

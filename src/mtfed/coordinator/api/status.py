@@ -205,7 +205,11 @@ def _describe_cycle(state: LearnerState, settings: SettingsRecord) -> CycleStatu
     if (cycle := state.cycle) is None:
         return None
     return CycleStatus(
-        state="incomplete" if cycle.is_encoder_incomplete else "converged" if cycle.has_ended else "training",
+        state="incomplete"
+        if cycle.is_encoder_incomplete
+        else "converged"
+        if cycle.has_ended and not cycle.is_provisional
+        else "training",
         reason=cycle.reason,
         base_version=cycle.base_version,
         has_pending_request=cycle.retraining_count != (settings.retraining_count or 0),

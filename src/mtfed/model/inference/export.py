@@ -229,7 +229,7 @@ def write_export(output_directory: Path, export: Export) -> None:
         tasks={
             task: TaskSummary(
                 settings=manifest.settings.tasks[task],
-                is_stale=record.is_stale,
+                is_stale=record.state == "stale",
                 changed_version=record.changed_version,
             )
             for task, record in manifest.heads.items()

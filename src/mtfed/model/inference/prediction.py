@@ -59,7 +59,9 @@ class Predictor:
         self.binary_tasks = tuple(
             name for name, task in self.tasks.items() if not create_task_type(task).is_continuous
         )
-        self.stale_tasks = export.manifest.stale_tasks
+        self.stale_tasks = tuple(
+            sorted(task for task, head in export.manifest.heads.items() if head.state == "stale")
+        )
         self.untrained_tasks = tuple(
             name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
         )
@@ -272,7 +274,7 @@ class Predictor:
     def _warn_of_stale_heads(self, task_names: Collection[str]) -> None:
         for name in task_names:
             head = self.export.manifest.heads[name]
-            if head.is_stale:
+            if name in self.stale_tasks:
                 message = (
                     f"the head of task {name} is stale: it last changed at version {head.changed_version}, "
                     f"and the encoder is at version {self.version}"
