@@ -31,9 +31,8 @@ class Head(Generic[_Array]):
     bias: _Array
     """`[output_count]`."""
 
-    def compute_outputs(self, embeddings: _Array) -> _Array:
-        """Return `[row_count, output_count]`."""
-        outputs: _Array = embeddings @ self.weights.T + self.bias
+    def compute_output(self, embeddings: _Array, index: int = 0) -> _Array:
+        outputs: _Array = embeddings @ self.weights[index] + self.bias[index]
         return outputs
 
 

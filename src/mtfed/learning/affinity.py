@@ -6,7 +6,7 @@ from statistics import fmean
 
 import numpy as np
 
-from mtfed.codec import Vector
+from mtfed.codec import Vector, split_head
 from mtfed.learning.directive import get_state
 from mtfed.learning.linear_algebra import compute_dot, normalize_vector
 from mtfed.protocol.learning import TaskSettings
@@ -45,7 +45,10 @@ def update_affinity(plan: RoundPlan, fresh_heads: Mapping[str, Vector]) -> dict[
     A pair stays near its prior while one of its tasks has few labels.
     """
     affinity = {task: dict(row) for task, row in get_state(plan).affinity.items()}
-    directions = {task: normalize_vector(head[:-1].astype(np.float64)) for task, head in fresh_heads.items()}
+    directions = {
+        task: normalize_vector(split_head(head).weights[0].astype(np.float64))
+        for task, head in fresh_heads.items()
+    }
     for first, second in itertools.combinations(directions, 2):
         cosine = compute_dot(directions[first], directions[second])
         declared = get_declared_affinity(plan.settings.tasks, first, second)

@@ -38,7 +38,10 @@ class FinishingPhase:
         directive = create_frozen_directive(state, context)
         trained_tasks = directive.event_counts.keys() & directive.cycle.fitted_counts.keys()
         tasks = [
-            task for task in sorted(trained_tasks) if state.has_head(task) and not state.is_finished(task)
+            task
+            for task in sorted(trained_tasks)
+            if state.has_head(task) and not state.is_finished(task)
+            if create_task_type(context.settings.tasks[task]).output_count == 1
         ]
         is_waiting = any(state.get_finishing(task) for task in tasks)
         if directive.cycle.finishing_round_count >= (_MAXIMUM_ROUND_COUNT if is_waiting else ROUND_COUNT):

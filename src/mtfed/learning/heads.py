@@ -8,13 +8,13 @@ Inside this module, embeddings are divided by their mean norm, and weights are m
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.codec import Model, Vector, get_head, get_training_head
+from mtfed.codec import Model, Vector, get_head, get_training_head, split_head
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.lending import Prior, create_prior
 from mtfed.learning.linear_algebra import (
@@ -39,7 +39,9 @@ from mtfed.tasks.statistics import (
     PROBE_COUNT,
     Doubles,
     TaskStatistics,
+    average_outputs,
     compute_noise_scale,
+    list_outputs,
 )
 
 WARMUP_ROUND_COUNT = 2
@@ -104,8 +106,8 @@ def create_probes(head: Vector | Doubles, training_head: Vector, state: TaskStat
     size = len(head) - 1
     steps = [np.frombuffer(step, np.int8).astype(np.float64) for step in state.steps if len(step) == size]
     vectors = [
-        head[:-1].astype(np.float64),
-        training_head[:-1].astype(np.float64),
+        split_head(head).weights[0].astype(np.float64),
+        split_head(training_head).weights[0].astype(np.float64),
         *steps,
         *[np.zeros(size)] * PROBE_COUNT,
     ]
@@ -120,17 +122,59 @@ def update_heads(
     delivered: Mapping[str, float],
 ) -> dict[str, FreshHead]:
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
-    sums = {task: add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
+    outputs = {
+        task: [add_surplus_noise(plan, task, terms, delivered[task]) for terms in list_outputs(statistics)]
+        for task, statistics in sums.items()
+    }
+    sums = {task: average_outputs(np.stack(records)) for task, records in outputs.items()}
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
     assumed_norm = get_state(plan).embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
+
+    def update_output(task: str, index: int) -> FreshHead:
+        state = get_state(plan).get_task(task).select_output(index, len(outputs[task]))
+        heads, training_heads = (
+            {**group, task: np.atleast_2d(group[task])[index]} if task in group else group
+            for group in (parent.heads, parent.training_heads)
+        )
+        model = Model(parent.encoder, heads, training_heads)
+        return _update_head(
+            layout,
+            plan,
+            model,
+            task,
+            state,
+            outputs[task][index],
+            pooled_mean,
+            delivered[task],
+            has_norm=has_norm,
+        )
+
     return {
-        task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
-        for task, terms in sums.items()
+        task: _join_outputs([update_output(task, index) for index in range(len(outputs[task]))])
+        for task in sums
     }
+
+
+def _join_outputs(outputs: Sequence[FreshHead]) -> FreshHead:
+    """The outputs of a head share their units. With several, it has no one direction to lend."""
+    if len(outputs) == 1:
+        return outputs[0]
+    states = [output.state for output in outputs]
+    return FreshHead(
+        head=np.stack([output.head for output in outputs]),
+        training_head=np.stack([output.training_head for output in outputs]),
+        state=replace(
+            max(states, key=lambda state: state.unit_factor or 1),
+            steps=tuple(map(b"".join, zip(*(state.steps for state in states), strict=True))),
+            output_variance=0.0,
+        ),
+        squared_error=math.fsum(output.squared_error for output in outputs) / len(outputs),
+        lending_tasks=outputs[0].lending_tasks,
+    )
 
 
 def add_surplus_noise(
@@ -187,6 +231,7 @@ def _update_head(
     plan: RoundPlan,
     parent: Model,
     task: str,
+    state: TaskState,
     terms: TaskStatistics,
     pooled_mean: Doubles,
     delivered_fraction: float,
@@ -196,10 +241,9 @@ def _update_head(
     settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
     training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
-    training_head[:-1] *= (
+    split_head(training_head).weights[0] *= (
         1 - plan.settings.aggregation.unquantized_decay_ratio * get_directive(plan).weight_decay
     )
-    state = get_state(plan).get_task(task)
     if task not in parent.heads:
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     head: Vector | Doubles = get_head(layout, parent, task)
@@ -210,28 +254,39 @@ def _update_head(
         state = replace(state, label_variance=min(state.label_variance or math.inf, squared_error))
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
         kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
-        mean_output = (get_state(plan).embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
+        mean_output = (get_state(plan).embedding_norm or 1) * compute_dot(
+            pooled_mean, split_head(training_head).weights[0]
+        )
         head = np.append(
-            kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
+            kept_fraction * split_head(training_head).weights[0],
+            split_head(training_head).bias[0] + (1 - kept_fraction) * mean_output,
         )
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and has_norm:  # Else the terms had provisional units.
         step, output_variance = _compute_step(
-            plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
+            plan,
+            task,
+            head,
+            create_probes(head, get_training_head(layout, parent, task), state),
+            terms,
+            prior,
+            pooled_mean,
         )
         head = head + compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
-        head[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
+        split_head(head).bias[0] += _compute_bias_step(plan, task, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
     elif not state.steps and (cycle := get_state(plan).cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
-        head = training_head if training_head[:-1].any() else head
+        head = training_head if split_head(training_head).weights[0].any() else head
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
     mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
     state = replace(
-        state, output_mean=compute_dot(mean_embedding, head[:-1].astype(np.float64)) + float(head[-1])
+        state,
+        output_mean=compute_dot(mean_embedding, split_head(head).weights[0].astype(np.float64))
+        + float(split_head(head).bias[0]),
     )
     if not create_task_type(settings).is_continuous:
         squared_error = max(squared_error, _MINIMUM_ERROR_FRACTION * state.label_variance)
@@ -248,7 +303,7 @@ def _compute_step(
     plan: RoundPlan,
     task: str,
     head: Vector | Doubles,
-    training_head: Vector,
+    probes: Doubles,
     task_terms: TaskStatistics,
     prior: Prior,
     pooled_mean: Doubles,
@@ -259,8 +314,8 @@ def _compute_step(
     error_unit, curvature_unit = create_task_type(plan.settings.tasks[task]).get_units(
         state.squared_errors.get(task), state.get_task(task)
     )
-    norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
-    weights = norm * head[:-1].astype(np.float64)
+    norm = state.embedding_norm or 1.0
+    weights = norm * split_head(head).weights[0].astype(np.float64)
     curvature = curvature_unit * _get_bias_curvature(task_terms)
 
     # The task's mean embedding, shrunk toward that of all tasks in proportion to its noise.

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from mtfed.codec import Model, get_training_head
+from mtfed.codec import Model, get_training_head, split_head
 from mtfed.learning.affinity import get_declared_affinity, select_lending_tasks
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.linear_algebra import invert_matrix, multiply_arrays
@@ -78,7 +78,11 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     )
     for index, (name, affinity, ratio) in enumerate(zip(lenders, affinities, event_ratios, strict=True)):
         deviation = math.sqrt(state.get_task(name).output_variance + _MINIMUM_OUTPUT_VARIANCE)
-        direction = base.heads[name][:-1].astype(np.float64) * (state.embedding_norm or 1) / deviation
+        direction = (
+            split_head(base.heads[name]).weights[0].astype(np.float64)
+            * (state.embedding_norm or 1)
+            / deviation
+        )
         factors[index] = math.sqrt(strength * max(squares) * shares[name]) * direction
         if get_declared_affinity(tasks, task, name) is not None:
             # Two tasks of one size would pull each other in a loop.

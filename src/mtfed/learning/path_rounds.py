@@ -1,7 +1,7 @@
 """The linear paths' part of a cycle's training rounds."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -13,15 +13,17 @@ from mtfed.learning.learner import SealedRound
 from mtfed.learning.linear_path import advance_path, list_path_fields, needs_path, start_path
 from mtfed.learning.state import LearnerState
 from mtfed.protocol.finishing import PathState
+from mtfed.protocol.learning import TaskSettings
 from mtfed.tasks import create_task_type
 
 
-def plan_paths(directive: Directive, *, code_count: int) -> Directive:
+def plan_paths(directive: Directive, tasks: Mapping[str, TaskSettings], *, code_count: int) -> Directive:
     """Return `directive` with the paths that its round trains. A path that has started continues."""
     total_event_count = math.fsum(directive.event_counts.values())
     states = {
         task: directive.state.get_path(task) or start_path(directive.cycle.base_version, code_count)
         for task, event_count in directive.event_counts.items()
+        if create_task_type(tasks[task]).output_count == 1
         if directive.state.get_path(task)
         or needs_path(event_count, total_event_count=total_event_count, code_count=code_count)
     }

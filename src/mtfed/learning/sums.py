@@ -2,14 +2,15 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 from mtfed.codec import Vector
-from mtfed.tasks.statistics import TaskStatistics
+from mtfed.tasks.statistics import TaskStatistics, average_outputs
 
 
 @dataclass(frozen=True, kw_only=True)
 class RoundSums:
-    tasks: Mapping[str, TaskStatistics]
+    outputs: Mapping[str, TaskStatistics]
     """The tasks that have their quorum and their class minimum."""
     mean_delta: Vector
     """The weighted mean of the sites' coefficients. It is empty in a validation round."""
@@ -20,3 +21,8 @@ class RoundSums:
     """Whether the encoder's sum has outgrown its range, so that `mean_delta` is zero."""
     rounding_errors: tuple[float, ...] = ()
     """For each tensor, a bound on the standard deviation of the rounding error in `mean_delta`."""
+
+    @cached_property
+    def tasks(self) -> dict[str, TaskStatistics]:
+        """One record for each task of `outputs`: the mean over its head's outputs."""
+        return {task: average_outputs(statistics) for task, statistics in self.outputs.items()}

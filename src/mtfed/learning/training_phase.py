@@ -56,7 +56,7 @@ class TrainingPhase:
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         return replace(
-            plan_paths(directive, code_count=len(context.definition.features)),
+            plan_paths(directive, context.settings.tasks, code_count=len(context.definition.features)),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
                 context.capped_totals, directive.event_counts, state, noise_strength
@@ -89,7 +89,9 @@ class TrainingPhase:
             )
             for task in sums.tasks
         }
-        fresh_heads = update_heads(sealed.definition.layout, plan, sealed.parent, sums.tasks, step_fractions)
+        fresh_heads = update_heads(
+            sealed.definition.layout, plan, sealed.parent, sums.outputs, step_fractions
+        )
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
         state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
         step = Step(

@@ -9,7 +9,7 @@ import torch
 from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
-from mtfed.codec import Model, Vector, get_head
+from mtfed.codec import Model, Vector, get_head, split_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.linear_path import compute_path_outputs, filter_features
@@ -68,19 +68,26 @@ def compute_outputs(
     rows: NDArray[np.intp] | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Vector:
-    """Return logits or standardized values, `[row_count, task_count]`, for `rows` (default: all)."""
+    """Return logits or standardized values, `[row_count, output_count]`, for `rows` (default: all)."""
     if rows is None:
         rows = np.arange(len(features))
     names, stop = list(task_names), 0
     heads = torch.from_numpy(stack_heads(encoder.layout, model, names)).to(encoder.device)
     path_indexes = [index for index, name in enumerate(names) if name in model.linear_paths]
     paths = torch.tensor(np.array([model.linear_paths[names[index]][0] for index in path_indexes]))
+    first_columns = np.cumsum([0, *(len(stack_heads(encoder.layout, model, [name])) for name in names)])
     outputs = np.zeros((len(rows), len(heads)), dtype=np.float32)
     for batch in iterate_batches(encoder, model, features, rows):
         start, stop = stop, stop + len(batch)
         if path_indexes:  # A custom encoder can write to its input, so it comes last.
-            outputs[start:stop, path_indexes] = compute_path_outputs(filter_features(batch).cpu(), paths)
-        outputs[start:stop] += torch.addmm(heads[:, -1], encoder.embed(batch), heads[:, :-1].T).cpu().numpy()
+            outputs[start:stop, first_columns[path_indexes]] = compute_path_outputs(
+                filter_features(batch).cpu(), paths
+            )
+        outputs[start:stop] += (
+            torch.addmm(split_head(heads).bias, encoder.embed(batch), split_head(heads).weights.T)
+            .cpu()
+            .numpy()
+        )
         report_progress("Scoring rows", stop, len(rows))
     return outputs
 
@@ -106,9 +113,9 @@ def iterate_batches(
 
 
 def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vector:
-    """Return a copy of the heads as `[task_count, head_size]`. The last column is the bias."""
-    heads = [get_head(layout, model, name) for name in task_names]
-    return np.array(heads, dtype=np.float32).reshape(-1, layout.head_size)
+    """Return a copy of the heads as `[output_count, head_size]`. See `split_head`."""
+    heads = [np.atleast_2d(get_head(layout, model, name)) for name in task_names]
+    return np.concatenate([np.empty((0, layout.head_size)), *heads], dtype=np.float32)
 
 
 def gather_features(features: RowFeatures, rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:

@@ -4,6 +4,7 @@ import enum
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
 from mtfed.protocol.finishing import FinishingState, PathState
@@ -100,6 +101,11 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
     """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
+
+    def select_output(self, index: int, output_count: int) -> "TaskState":
+        """Return the state of one output. Each of `steps` has the directions of all outputs in turn."""
+        size = len(self.steps[0]) // output_count if self.steps else 0
+        return replace(self, steps=tuple(step[index * size : (index + 1) * size] for step in self.steps))
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """What a site contributes to each task's sum. Every field adds across sites.
 
-`TaskStatistics` are a NumPy record of float64 fields. `flatten_statistics` gives them as the vector that is
-encoded, masked and summed.
+`TaskStatistics` are a NumPy record of float64 fields, or an array of one record for each output of a head
+that has several. `flatten_statistics` gives them as the vector that is encoded, masked and summed.
 """
 
 import functools
@@ -86,6 +86,18 @@ def create_statistics(head_size: int | None, extra_fields: Mapping[str, int] = {
     return np.zeros((), get_statistics_dtype(head_size, extra_fields))
 
 
+def list_outputs(statistics: TaskStatistics) -> list[TaskStatistics]:
+    """Return a writable view of each output's record."""
+    return [statistics.reshape(-1)[index, ...] for index in range(statistics.size)]
+
+
+def average_outputs(statistics: TaskStatistics) -> TaskStatistics:
+    """Return one record with the mean of the outputs' records. The result is the same on any CPU."""
+    first, *others = list_outputs(statistics)
+    values = sum(map(flatten_statistics, others), flatten_statistics(first)) / statistics.size
+    return values.view(statistics.dtype).reshape(())
+
+
 def compute_noise_scale(terms: TaskStatistics) -> float:
     """Return the standard deviation of the noise in each value of the `head` field of a task's sum."""
     return NOISE_SCALE * math.sqrt(1 + max(float(terms["excess_noise_variance"]), 0))
@@ -109,6 +121,7 @@ def parse_statistics(
 
 def describe_scalars(terms: TaskStatistics) -> dict[str, object]:
     """Return the scalar fields of `terms` by name, with a dictionary for each nested record."""
+    terms = average_outputs(terms)
     fields = {name: terms[name] for name in terms.dtype.names or ()}
     return {
         name: describe_scalars(value) if value.dtype.names else value.item()

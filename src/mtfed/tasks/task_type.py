@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import ClassVar, Literal
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mtfed.protocol.learning import TaskSettings, TaskState
 from mtfed.protocol.validation import SUM_NAMES, ValidationMetrics, ValidationSummary
@@ -39,6 +40,19 @@ class TaskType(ABC):
     """With fewer subjects in a class, a bootstrap's intervals are too narrow for a verdict."""
     validation_noise_scales: ClassVar[Mapping[str, float]]
     """The standard deviation of a site's constant noise in each sum of its `ValidationReport`."""
+
+    @property
+    def output_count(self) -> int:
+        return 1
+
+    @property
+    def output_settings(self) -> TaskSettings:
+        """Those of a task with one output, as which a site trains each of this task's."""
+        return self.settings
+
+    def split_labels(self, labels: NDArray[np.float32]) -> list[NDArray[np.float32]]:
+        """Return each output's labels, with NaN for a row that has none. Each needs a labelled row."""
+        return [labels]
 
     @abstractmethod
     def get_units(self, squared_error: float | None, state: TaskState) -> tuple[float, float]:

@@ -4,7 +4,7 @@ Each segment is encoded and decoded by itself, so one can be sent while the othe
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -31,9 +31,10 @@ from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import ExtraFields
+from mtfed.protocol.learning import ExtraFields, TaskSettings
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment, RoundPlan, UplinkCode
+from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import TaskStatistics, create_statistics, flatten_statistics
 from mtfed.updates.limits import RANGE_FACTOR
 
@@ -82,14 +83,16 @@ class UpdateCodec:
     layout: Layout
     code: UplinkCode | None
     extra_fields: ExtraFields = field(default_factory=dict)
+    tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
+    """Any other task has one output."""
 
     @classmethod
     def from_plan(cls, layout: Layout, plan: RoundPlan) -> "UpdateCodec":
-        return cls(layout, plan.code, get_directive(plan).extra_fields)
+        return cls(layout, plan.code, get_directive(plan).extra_fields, plan.settings.tasks)
 
     @classmethod
     def from_assignment(cls, layout: Layout, assignment: Assignment) -> "UpdateCodec":
-        return cls(layout, assignment.code, assignment.directive.extra_fields)
+        return cls(layout, assignment.code, assignment.directive.extra_fields, assignment.directive.tasks)
 
     @property
     def head_size(self) -> int | None:
@@ -97,7 +100,9 @@ class UpdateCodec:
         return None if self.code is None else self.layout.head_size
 
     def create_statistics(self, task: str) -> TaskStatistics:
-        return create_statistics(self.head_size, self.extra_fields.get(task, {}))
+        statistics = create_statistics(self.head_size, self.extra_fields.get(task, {}))
+        count = create_task_type(self.tasks[task]).output_count if task in self.tasks else 1
+        return statistics if count == 1 else np.repeat(statistics, count)
 
     def decode_statistics(self, task: str, total: Residues) -> TaskStatistics:
         statistics = self.create_statistics(task)

@@ -87,7 +87,7 @@ class UpdateSum:
             self._verify_checksum(ENCODER_SEGMENT, residues)
         if code is None:
             return RoundSums(
-                tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
+                outputs=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
         reduced = reduce_layout(layout, code.subspace)
         is_wrapped = has_wrapped(residues[:-CHECKSUM_LENGTH])
@@ -105,7 +105,7 @@ class UpdateSum:
             rounding_errors=tuple(
                 error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
             ),
-            tasks=task_sums,
+            outputs=task_sums,
             mean_delta=values * self._codec.compute_ranges(step_scales) / np.float32(weight),
             step_scales=step_scales,
             expected_rms=() if is_wrapped or (code.is_bounded and not values.any()) else next_rms,

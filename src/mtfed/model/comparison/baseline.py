@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from mtfed.codec import Model, Vector, create_initial_model
+from mtfed.codec import Model, Vector, create_initial_model, split_head
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.model.definition import create_initial_snapshot
 from mtfed.model.encoders.architectures import BuiltinEncoder
@@ -157,7 +157,7 @@ class LocalBaseline:
             [rows[torch.randint(len(rows), (row_count,)).numpy()] for rows in rows_by_task.values()]
         )
         embeddings = self._encoder.embed(gather_features(training.features, batch, device))
-        outputs = torch.addmm(heads[:, -1], embeddings, heads[:, :-1].T)
+        outputs = torch.addmm(split_head(heads).bias, embeddings, split_head(heads).weights.T)
         losses = []
         for index, name in enumerate(rows_by_task):
             task_loss = self._task_losses[name]

@@ -14,6 +14,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from mtfed.codec import split_head
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.encoder import load_encoder
@@ -74,7 +75,7 @@ def adapt_export(
             )
         labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
         head = torch.tensor(model.heads[name], dtype=torch.float64)
-        outputs = embeddings @ head[:-1] + head[-1]
+        outputs = split_head(head).compute_output(embeddings)
         if name in model.linear_paths:
             parts = (
                 compute_outputs(encoder, model, [name], part.features, rows=rows) for part, rows in selections

@@ -29,7 +29,7 @@ import torch
 from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
-from mtfed.codec import Model, Vector, hash_model
+from mtfed.codec import Model, Vector, hash_model, split_head
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
 from mtfed.data.rules.records import DataRules, format_rules, read_rules
 from mtfed.data.store.updates import create_staging_directory
@@ -180,10 +180,10 @@ def shift_head(
     federation_weights = previous.federation_weights if previous else ()
     offsets = previous.weight_offsets if previous else ()
     if weight_offsets is not None:
-        federation_weights = federation_weights or tuple(head[:-1].tolist())
+        federation_weights = federation_weights or tuple(split_head(head).weights[0].tolist())
         offsets = tuple(weight_offsets.tolist())
     recalibration = Recalibration(
-        federation_bias=previous.federation_bias if previous else float(head[-1]),
+        federation_bias=previous.federation_bias if previous else float(split_head(head).bias[0]),
         offset=offset + (previous.offset if previous else 0),
         row_count=row_count,
         mean_label=mean_label,

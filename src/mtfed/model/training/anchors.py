@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import Model
+from mtfed.codec import Model, split_head
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import RowFeatures, compute_outputs
 from mtfed.model.losses import create_task_loss
@@ -43,6 +43,6 @@ class AnchorLoss:
     def add_gradient(self, gradient: Tensor, embeddings: Tensor, rows: Rows) -> None:
         """Add the loss's gradient with respect to the `embeddings` of `rows` to `gradient`."""
         for task_loss, head, targets in self._terms:
-            outputs = embeddings @ head[:-1] + head[-1]
+            outputs = split_head(head).compute_output(embeddings)
             errors = task_loss.compute_gradients(outputs, targets[self._rows.searchsorted(rows)])
-            gradient.addr_(errors, head[:-1], alpha=self._weight / len(rows))
+            gradient.addr_(errors, split_head(head).weights[0], alpha=self._weight / len(rows))

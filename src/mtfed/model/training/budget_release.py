@@ -14,7 +14,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from mtfed.codec import Vector, compute_training_encoder
+from mtfed.codec import Vector, compute_training_encoder, split_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
@@ -130,7 +130,7 @@ class _Gradients:
             heads=torch.from_numpy(stack_heads(context.encoder.layout, context.inputs.base, names)),
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
         )
-        has_gradient = (self._public.heads[:, :-1].T * loss_weights).any()
+        has_gradient = (split_head(self._public.heads).weights.T * loss_weights).any()
         self._trains_encoder = bool(directive.training.step_count and has_gradient)
         fraction = _HEAD_COST_FRACTION if self._trains_encoder else 1 - COUNT_FRACTION
         self._head_factor = scale * math.sqrt(fraction) / get_joint_bound(len(names))

@@ -8,6 +8,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from mtfed.codec import split_head
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.losses import TaskLoss
@@ -33,7 +34,7 @@ class PublicHeads:
 
     def compute_errors(self, embeddings: Tensor, targets: Tensor) -> Tensor:
         """Return errors from -1 to 1 in units of `error_limits`, and 0 where `targets` is NaN."""
-        outputs = functional.linear(embeddings, self.heads[:, :-1], self.heads[:, -1])
+        outputs = functional.linear(embeddings, split_head(self.heads).weights, split_head(self.heads).bias)
         columns = zip(self.task_losses, outputs.T, targets.T, strict=True)
         errors = torch.stack([task_loss.compute_gradients(*pair) for task_loss, *pair in columns], dim=1)
         return sanitize_values(errors / self.error_limits).clamp(-1, 1)
@@ -69,7 +70,7 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
 
     # A gradient is scaled to the size of its errors, which needs no knowledge of the encoder's scale.
     errors = public.compute_errors(embeddings, block.targets) * block.weights * public.loss_weights
-    output_gradients = (errors.float() * public.error_limits) @ public.heads[:, :-1]
+    output_gradients = (errors.float() * public.error_limits) @ split_head(public.heads).weights
     gradients = _compute_gradients((outputs * output_gradients.to(encoder.device)).sum(), variables, module)
     norms = errors.norm(dim=1)
     norms /= torch.bincount(block.subject_indexes, norms)[block.subject_indexes].clamp(

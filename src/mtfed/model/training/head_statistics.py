@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import Model, compute_training_encoder, get_training_head
+from mtfed.codec import Model, compute_training_encoder, get_training_head, split_head
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import RowFeatures, iterate_embeddings
@@ -94,7 +94,7 @@ def create_local_task(context: RoundContext, name: str, rows: HeadRows) -> Local
             label_variance = task_loss.fit_constant(clipped, weights, subject_count)[1]
     training_head = torch.tensor(get_training_head(context.encoder.layout, context.inputs.base, name))
     if name not in context.inputs.base.heads:
-        training_head[-1] = bias
+        split_head(training_head).bias[0] = bias
     is_unmeasured_risk = (
         not task_loss.task_type.is_continuous and name not in context.directive.squared_errors
     )
@@ -125,7 +125,7 @@ def add_head_statistics(
 ) -> None:
     layout, base, directive = context.encoder.layout, context.inputs.base, context.directive
     subject_count, terms = context.sampler.subject_counts[name], context.statistics[name]
-    outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
+    outputs = split_head(task.training_head).compute_output(rows.embeddings)
     errors = task.task_loss.compute_gradients(outputs, rows.targets)
     squared_errors = errors.square().clamp(max=task.error_limit**2)
     terms["subject_count"] = subject_count

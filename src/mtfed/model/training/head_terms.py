@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import Model
+from mtfed.codec import Model, split_head
 from mtfed.learning.heads import create_probes, get_excess_limit
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
 from mtfed.model.losses import create_task_loss
@@ -68,7 +68,7 @@ def compute_subject_terms(
     task_loss, squared_error = create_task_loss(directive.tasks[task]), directive.squared_errors.get(task)
     state = directive.get_task_state(task)
     error_unit, curvature_unit = create_task_type(directive.tasks[task]).get_units(squared_error, state)
-    outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
+    outputs = rows.embeddings @ torch.tensor(split_head(head).weights[0]) + float(split_head(head).bias[0])
     shared_curvature = task_loss.task_type.estimate_curvature(squared_error or DEFAULT_SQUARED_ERROR)
     curvatures = task_loss.compute_curvatures(outputs).lerp(
         torch.tensor(shared_curvature), _SHARED_CURVATURE_FRACTION

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from mtfed.codec import split_head
 from mtfed.model.losses import TaskLoss
 
 _VARIANCE_FLOOR = 0.3
@@ -57,7 +58,7 @@ class TrainingHeads:
         local_fraction: float,
     ) -> None:
         self.heads = torch.stack([task.training_head for task in tasks])
-        self._initial_weights = self.heads[:, :-1].clone()
+        self._initial_weights = split_head(self.heads).weights.clone()
         # A head that starts at zero would pass no gradient.
         self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
         self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
@@ -88,7 +89,7 @@ class TrainingHeads:
 
     def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
         """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
-        weights, biases = self.heads[:, :-1], self.heads[:, -1]
+        weights, biases = split_head(self.heads).weights, split_head(self.heads).bias
         columns = zip(
             self._task_losses, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
         )
@@ -134,7 +135,7 @@ class TrainingHeads:
         return self._propagate_errors(errors - errors.mean(0))
 
     def _propagate_errors(self, errors: Tensor) -> Tensor:
-        weights = self._initial_weights.lerp(self.heads[:, :-1], self._local_fractions)
+        weights = self._initial_weights.lerp(split_head(self.heads).weights, self._local_fractions)
         return (errors * self._loss_weights) @ weights
 
     def estimate_influence(self, index: int, embeddings: Tensor) -> float:

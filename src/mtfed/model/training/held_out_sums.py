@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from mtfed.codec import split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, WEIGHT_INDEXES
 from mtfed.data.dataset import Dataset
 from mtfed.learning.linear_path import FOLD_COUNT, create_fold_models, get_row_gain, list_path_fields
@@ -168,7 +169,9 @@ def _score_rows(
             inputs = filter_features(features).cpu() if models else features
             for index, model in models.items():
                 fold_outputs[block, index] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
-            head_outputs[block] = encoder.embed(features).cpu() @ heads[:, :-1].T + heads[:, -1]
+            head_outputs[block] = (
+                encoder.embed(features).cpu() @ split_head(heads).weights.T + split_head(heads).bias
+            )
     folds, scored = _assign_folds(context, dataset, rows), {}
     for index, name in enumerate(names):
         is_drawn, targets, weights = _select_task(context, rows, name)

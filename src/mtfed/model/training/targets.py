@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from mtfed.codec import split_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
@@ -76,7 +77,7 @@ def _iterate_tasks(
         weights /= weights.sum()
         if name in context.inputs.base.heads:
             head = torch.tensor(context.inputs.base.heads[name])
-            outputs = embeddings[rows] @ head[:-1] + head[-1]
+            outputs = split_head(head).compute_output(embeddings[rows])
         else:
             task_loss = create_task_loss(context.directive.tasks[name])
             bias, _ = task_loss.fit_constant(

@@ -19,7 +19,14 @@ from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Assignment
 from mtfed.tasks import create_task_type
-from mtfed.tasks.statistics import NORM_FACTOR, SUBJECT_BOUND, Doubles, TaskStatistics, flatten_statistics
+from mtfed.tasks.statistics import (
+    NORM_FACTOR,
+    SUBJECT_BOUND,
+    Doubles,
+    TaskStatistics,
+    flatten_statistics,
+    list_outputs,
+)
 from mtfed.updates.encoding import TrainingResult, measure_residues
 from mtfed.updates.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
 
@@ -96,7 +103,7 @@ def _repair_result(
 ) -> TrainingResult:
     """Scale down and flag a result that no correct training gives."""
     (tasks, coefficients), factors, gradients = _copy_values(result), [], []
-    for task, terms in tasks.items():
+    for task, terms in _iterate_outputs(tasks):
         count = subject_counts[task]
         for part in _iterate_counts(terms, count, assignment.clip_factor):
             if part.is_outlier:
@@ -134,6 +141,10 @@ def _copy_values(result: TrainingResult) -> tuple[dict[str, TaskStatistics], Dou
     )
 
 
+def _iterate_outputs(tasks: Mapping[str, TaskStatistics]) -> Iterator[tuple[str, TaskStatistics]]:
+    return ((task, output) for task, statistics in tasks.items() for output in list_outputs(statistics))
+
+
 def _get_effective_count(assignment: Assignment, task: str, subject_count: float) -> float:
     return subject_count * (1 if task in assignment.directive.squared_errors else _FIRST_ROUND_FACTOR)
 
@@ -157,7 +168,7 @@ def _iterate_deltas(
     """Yield the training heads' deltas of `result`, and last the encoder's `coefficients`."""
     code = assignment.code
     assert code is not None
-    for task, terms in result.tasks.items():
+    for task, terms in _iterate_outputs(result.tasks):
         delta, count = terms["training_delta"], subject_counts[task]
         yield _Part(
             delta,

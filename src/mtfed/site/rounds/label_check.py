@@ -58,6 +58,11 @@ class LabelChecker:
     ) -> Collection[str]:
         """Return those of the admitted `tasks` to withhold. It scores `model` only if a vote needs that."""
         directive = assignment.directive
+        tasks = [
+            task
+            for task in tasks
+            if task in directive.tasks and create_task_type(directive.tasks[task]).output_count == 1
+        ]
         checks = {
             task: directive.label_checks[task] for task in sorted(tasks) if task in directive.label_checks
         }

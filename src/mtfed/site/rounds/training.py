@@ -80,6 +80,7 @@ class PermittedData:
     admission: Admission
     secret_seed: bytes = field(repr=False)
     ledger: PrivacyLedger | None = None
+    tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
 
     @property
     def label_counts(self) -> dict[str, int]:
@@ -166,7 +167,7 @@ def apply_policy(
         data = PermittedData(
             dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
         )
-    return _exclude_misscaled_tasks(data, tasks)
+    return _exclude_misscaled_tasks(replace(data, tasks=tasks), tasks)
 
 
 class SiteTrainer:
@@ -186,22 +187,25 @@ class SiteTrainer:
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
             from mtfed.model.training.budget_release import BudgetRelease  # Imports PyTorch.
+            from mtfed.model.training.outputs import OutputSplitter
             from mtfed.model.training.trainer import LocalTrainer
             from mtfed.site.rounds.label_check import TABLE_COST_FRACTION, LabelChecker
 
+            self._splitter = OutputSplitter(data.tasks)
+            dataset = self._splitter.split_dataset(data.dataset)
             budget = (
                 None
                 if data.ledger is None
                 else BudgetRelease(
-                    data.dataset.training,
-                    subject_counts=data.admission.noisy_counts,
+                    dataset.training,
+                    subject_counts=self._splitter.repeat_values(data.admission.noisy_counts),
                     release_sums=self._release_sums,
                     release_cost=(1 - TABLE_COST_FRACTION) * data.ledger.budget.round_cost,
                 )
             )
             self._trainer = LocalTrainer(
                 definition,
-                data.dataset,
+                dataset,
                 secret_seed=data.secret_seed,
                 minimum_subject_count=configuration.policy.minimum_subject_count,
                 reports_metrics=configuration.policy.reports_metrics,
@@ -297,7 +301,7 @@ class SiteTrainer:
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
                 check_trained_encoder(self.definition, base.encoder)
                 self._is_encoder_checked = True
-            result = self._trainer.train_round(inputs)
+            result = self._splitter.join_result(self._trainer.train_round(self._splitter.split_round(inputs)))
             self.label_checker.add_votes(assignment, result.tasks)
             step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
             noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
