@@ -36,7 +36,7 @@ class SiteScores:
 
 def measure_aurocs(sites: Sequence[SiteScores], non_member_count: int) -> dict[str, float]:
     """Return the AUROC of each sum's best variant, and of a cross-validated combination of all variants."""
-    statistics = sorted(sites[0].scores)
+    statistics = sorted(set.intersection(*(set(site.scores) for site in sites)))
     # `[site, candidate, statistic]`, as normal quantiles.
     ranks = rankdata([[site.scores[key] for key in statistics] for site in sites], axis=2).swapaxes(1, 2)
     quantiles = norm.ppf(ranks / (ranks.shape[1] + 1))
@@ -137,7 +137,7 @@ if __name__ == "__main__":
     periods = defaultdict(list)
     for index, record in enumerate(rounds):
         periods[f"cycle {record.cycle_index + 1}"].append(index)
-    print(", ".join(f"{name} has {len(indexes) - 1} training rounds" for name, indexes in periods.items()))
+    print(", ".join(f"{name} has {len(indexes) - 1} rounds" for name, indexes in periods.items()))
     if len(periods) > 1:
         periods["all cycles"] = list(range(len(rounds)))
     for task, is_validation in (*((task, False) for task in TASKS), (COMMON_TASK, True)):

@@ -4,6 +4,7 @@ For each sum, a *filter* correlates it with the term that each candidate would a
 the probe misses is compared with those of nearby rounds.
 """
 
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -15,10 +16,13 @@ from torch.overrides import TorchFunctionMode
 from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
 from mtfed.codec import compute_training_encoder, get_training_head
+from mtfed.learning.linear_path import FOLD_COUNT
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.training.path_terms import compute_path_terms
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
 
@@ -63,9 +67,9 @@ class Observer:
 
     def score_round(self, index: int) -> RoundScores:
         record, task = self._rounds[index], self._task
-        if not record.is_training:
+        if record.has_ended:
             return RoundScores(self._score_versions(index), {})
-        if task not in record.base.heads:
+        if task not in record.base.heads or not record.is_training:
             return RoundScores({}, {})
         neighbors = [
             self._rounds[index + offset]
@@ -76,7 +80,8 @@ class Observer:
         # The reference population predicts how the heads' sums change with the model.
         predictions = [self._predict_sums(other) for other in (record, *neighbors)] if absent else []
         scores = RoundScores({}, {site_id: {} for site_id in absent})
-        for (name, variant), apply_filter in self._iterate_filters(record):
+        filters = itertools.chain(self._iterate_filters(record), self._iterate_path_filters(record))
+        for (name, variant), apply_filter in filters:
             total = apply_filter(record.sums).double()
             committed = apply_filter(record.committed_sums).double()
             scores.common[name, f"{variant}, all rounds"] = (committed / committed.std()).numpy()
@@ -186,6 +191,39 @@ class Observer:
                     ("noise-matched encoder", f"{name}, ridge {ridge}"),
                     create_matrix_filter(signs * rows, columns, slices[name]),
                 )
+
+    def _iterate_path_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
+        """A subject's fold is secret, so the filter adds up the gradients of all folds."""
+        task, directive = self._task, record.directives[self._task]
+        if "path_gradient" not in directive.extra_fields.get(task, {}):
+            return
+        inputs = filter_features(torch.from_numpy(self._features))
+        terms = (
+            compute_path_terms(
+                directive.path_states[task],
+                torch.tensor(record.base.linear_paths[task]),
+                self._task_loss,
+                inputs=inputs,
+                targets=self._targets,
+                weights=torch.ones(len(inputs)),
+                folds=torch.full((len(inputs),), -1),
+                row_gain=1,
+            )["path_gradient"]
+            .view(len(inputs), FOLD_COUNT, -1)
+            .mean(1)
+        )
+
+        def read_gradient(part: Contribution) -> Tensor:
+            if "path_gradient" not in part.tasks[task].dtype.names:
+                return torch.zeros(terms.shape[1], dtype=torch.float64)
+            return torch.tensor(part.tasks[task]["path_gradient"]).view(FOLD_COUNT, -1).sum(0)
+
+        for ridge in _RIDGES:
+            weights = self._whiten(terms, ridge).double()
+            yield (
+                ("path gradient", f"ridge {ridge}"),
+                lambda part, weights=weights: weights @ read_gradient(part),
+            )
 
     def _match_noise(
         self, inputs: Tensor, gradients: Tensor, delta: Tensor, ridge: float

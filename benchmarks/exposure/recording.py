@@ -4,7 +4,6 @@ An absent probe trains too, and its update is recorded but not committed. The ob
 all absent probes but the one that it studies, so that their absences do not hide each other.
 """
 
-import itertools
 import multiprocessing
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -13,6 +12,7 @@ import numpy as np
 
 from benchmarks.exposure.probes import TASKS, Probe
 from mtfed.codec import Model
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
@@ -37,6 +37,7 @@ class Contribution:
 class RoundRecord:
     cycle_index: int
     is_training: bool
+    has_ended: bool
     base: Model
     directives: dict[str, TrainingDirective]
     sums: Contribution
@@ -53,11 +54,16 @@ def record_cycles(
     single_absence_age: int,
     process_count: int,
 ) -> Iterator[RoundRecord]:
-    """Yield the rounds of each cycle, and one validation round after it that all probes miss."""
+    """Yield the rounds of each cycle, and one validation round after it that all probes miss.
+
+    The probes miss no finishing round, in which every task needs its quorum.
+    """
     for cycle_index in range(cycle_count):
         federation.retraining_count = cycle_index
-        for age in itertools.count():
+        age = 0
+        while True:
             plan = federation.open_round()
+            has_ended = get_directive(plan).cycle.has_ended
             if plan.code and plan.code.subspace.shapes:
                 raise ValueError(
                     "the observer needs an encoder that is small enough to be sent without hashing"
@@ -65,13 +71,14 @@ def record_cycles(
             absent_sites = {
                 site_id
                 for site_id, probe in probes.items()
-                if _is_absent(probe, age, single_absence_age) or not plan.code
+                if has_ended or (plan.code and _is_absent(probe, age, single_absence_age))
             }
             payloads, contributions = _train_sites(federation, plan, process_count)
             yield RoundRecord(
                 cycle_index=cycle_index,
                 is_training=plan.code is not None,
-                base=federation.model,
+                has_ended=has_ended,
+                base=federation.model.trained,
                 directives={
                     probe.task: create_assignment(plan, site_id, seconds_remaining=0).directive
                     for site_id, probe in probes.items()
@@ -82,11 +89,12 @@ def record_cycles(
                     [part for site_id, part in contributions.items() if site_id not in absent_sites]
                 ),
             )
-            if plan.code is None:
+            if has_ended:
                 if age < single_absence_age + 2 * _SINGLE_ABSENCE_ROUND_COUNT:
                     raise ValueError(f"single_absence_age is too late for a cycle of {age} rounds")
                 break
             federation.commit_round(plan, {key: payloads[key] for key in payloads.keys() - absent_sites})
+            age += plan.code is not None
 
 
 def _is_absent(probe: Probe, age: int, single_absence_age: int) -> bool:
