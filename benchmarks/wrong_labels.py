@@ -114,6 +114,7 @@ def run_case(case: Case) -> dict[str, object]:
         "false_alarms": {pair: len(versions) for pair, versions in alarms.items()},
         "pair_count": sum(map(len, federation.label_counts.values())),
         "version": federation.manifest.version,
+        "outcome": federation.state.cycle and federation.state.cycle.outcome,
     }
 
 
