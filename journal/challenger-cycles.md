@@ -86,7 +86,7 @@ A drift that only new subjects have is seen at 20% of growth, where the loss tes
 ## Returns
 
 The first version had one exponential backoff per task. It made sites that crash twice wait, and gave sites that only validate several
-futile cycles, so seven scenario tests failed. The kept rule needs two sets per cycle: the members that were down, and those that missed
+futile cycles, so eight scenario tests failed. The kept rule needs two sets per cycle: the members that were down, and those that missed
 every training round without being down.
 
 A load test once saw a head stay outdated at its quorum for six versions. In 900 simulated rounds of release 0.4.3 with random outages, each of the
@@ -103,7 +103,7 @@ exception that the audit makes.
 
 ## On real processes
 
-Three replicas and 9 masked sites, two of them with ε = 8. Three of the rare task's 7 sites were killed in the seventh round of a challenger.
+Three replicas and 9 masked sites, two of them with ε = 8. Three of the rare task's 7 sites were killed during a challenger's training.
 
 | Version | Event | Rare head | Its test AUROC |
 |---|---|---|---|
