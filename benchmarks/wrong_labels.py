@@ -24,6 +24,7 @@ from mtfed.protocol.errors import RoundRefusedError
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.site.rounds.training import DeclineError
 
 _MAXIMUM_ROUND_COUNT = 120
 _IDLE_ROUND_COUNT = 4
@@ -64,7 +65,7 @@ def invert_labels(dataset: SiteDataset, task: str, *, is_binary: bool) -> SiteDa
 
 def run_case(case: Case) -> dict[str, object]:
     cohort, alarms = _load_cohort(case.directory, case.seed), {}
-    budget = PrivacyBudget(epsilon=case.epsilon, round_count=30) if case.epsilon else None
+    budget = PrivacyBudget(epsilon=case.epsilon) if case.epsilon else None
     federation = InProcessFederation(
         cohort.definition,
         cohort.initial_model,
@@ -80,6 +81,8 @@ def run_case(case: Case) -> dict[str, object]:
                 federation.run_round()
             except RoundRefusedError:
                 continue
+            except DeclineError:  # The privacy budgets are spent.
+                return
             for site_id, tasks in federation.withheld_tasks.items():
                 for task in tasks:
                     alarms.setdefault(f"{site_id}/{task}", []).append(federation.manifest.version)
@@ -145,7 +148,7 @@ def main() -> None:
     parser.add_argument(
         "--control", action="store_true", help="remove the labels, to show what they are worth"
     )
-    parser.add_argument("--epsilon", type=float, help="every site's privacy budget, for 30 updates")
+    parser.add_argument("--epsilon", type=float, help="every site's privacy budget")
     parser.add_argument("--worker-count", type=int, default=4)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.worker_count, mp_context=multiprocessing.get_context("spawn")) as pool:

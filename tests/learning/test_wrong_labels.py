@@ -56,7 +56,7 @@ def test_inverted_labels_from_the_first_round_cost_little_and_change_no_quorum(s
     assert finish_cycle(correct) == set()
     assert finish_cycle(faulty) == {(FAULTY_ID, "common"), (FAULTY_ID, "days")}
     assert finish_cycle(faulty) == {(FAULTY_ID, "common"), (FAULTY_ID, "days")}
-    assert faulty.state.cycle.is_restart and faulty.state.cycle.changed_tasks == ("common", "days")
+    assert faulty.state.cycle.is_restart and faulty.state.cycle.changed_tasks == ("days",)
     assert np.all((score_model(faulty) > score_model(correct) - 0.02)[[0, 2, 3]])
     heads = faulty.manifest.heads
     assert FAULTY_ID in heads["hourly"].site_weights.keys() - heads["common"].site_weights.keys()

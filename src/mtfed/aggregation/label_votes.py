@@ -26,8 +26,9 @@ from mtfed.tasks.votes import (
 
 _VOTING_AGES = (2, 4, 6, 10)
 """The rounds of a cycle that vote on a changing head. Later, the model has memorized wrong labels too."""
-_FIRST_LATE_AGE = 2
-"""A withholding that a plan sees before this round of a cycle has preceded the site's first update."""
+_FIRST_LATE_AGE = 3
+"""If a plan sees a withholding before this round of a cycle, the labels have entered at most one update,
+which has no measurable effect."""
 _VERDICT_DELAY = 3
 """The most versions from a head's last change until a plan sees the verdicts on it."""
 
