@@ -10,9 +10,9 @@ from mtfed.simulation.history.observer import RebuiltVersion
 from mtfed.simulation.history.quorums import check_quorums
 
 
-def create_version(number, model_hash, *, site_count=2, is_outdated=False, **hashes):
+def create_version(number, model_hash, *, site_count=2, is_outdated=False, is_stale=None, **hashes):
     """Return a version of two sites, of which `site_count` have trained the only task."""
-    is_stale = site_count < 2 or is_outdated
+    is_stale = site_count < 2 or is_outdated if is_stale is None else is_stale
     summaries = [SimpleNamespace(tasks=["rare"] * (index < site_count)) for index in range(2)]
     manifest = SimpleNamespace(
         version=number,
@@ -51,6 +51,16 @@ def test_a_head_is_outdated_only_if_it_has_missed_a_change(trained_site_count, v
         violations
         == ["the rare head of version 4 has 2 updates, quorum 2 and is_stale=True"] * violation_count
     )
+
+
+@pytest.mark.parametrize(("hashes", "violation_count"), [({"challenger_head_hashes": {}}, 0), ({}, 1)])
+def test_an_outdated_head_takes_updates_only_for_a_challenger(hashes, violation_count):
+    violations = list_violations(
+        create_version(1, "a"),
+        create_version(2, "b", site_count=1),
+        create_version(3, "b", is_outdated=True, is_stale=False, **hashes),
+    )
+    assert len(violations) == violation_count
 
 
 @pytest.mark.parametrize(

@@ -65,7 +65,7 @@ def check_quorums(events: Sequence[Event], observation: Observation) -> Iterator
             is_changed = version.head_hashes[task] != parent.head_hashes.get(task, version.head_hashes[task])
             is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
             is_outdated = bool(head.is_outdated) and not has_model_changed and task in lagging_tasks
-            is_outdated &= head.is_stale or bool(head.is_converged)  # Otherwise a challenger has the updates.
+            is_outdated &= not version.has_challenger  # The updates are then the challenger's.
             is_below_minimum = is_withheld and bool(head.is_below_minimum)
             if head.is_stale != (update_count < quorum or is_below_minimum or is_outdated):
                 yield f"{subject} has {update_count} updates, quorum {quorum} and is_stale={head.is_stale}"
