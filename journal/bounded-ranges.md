@@ -61,8 +61,14 @@ The halved first step costs up to .007 at version 2, and nothing that is measura
 The standard error is about .001 on the first cohort and .005 on the second. After three seeds the halving seemed to cost .002 on the first; the next three reversed that. The factor √2 stays because the next range is measured from the same values.
 
 - **Bytes.** A measured round has the same. The bounded one has 0.8 kB more for its wider proof, and up to 4 kB of padding: 425,284 against 424,481 with "40m".
+- **Time.** The second rotation raises the encoding of 400,000 coefficients from 7.3 to 10.6 ms, and the decoding from 1.3 to 2.5 ms. The bound takes 0.12 s at 5,000 sites, once a cycle.
 - **Real processes**, 5 sites with 4,096 codes: 0.4.3 refused 2 rounds before version 4, and the new code none.
 - **Random federations** of 1 to 12 sites, with budgets and up to 30% absent. With the former cap of 1.4 on a small federation's extra range, one of about 550 rounds wrapped, at two unmasked sites of which one had a budget. Without the cap, none of 1,083 did.
 - **5,000 sites** ran only as synthetic deltas through the codec. **50,000 codes** did not run, because a schema has at most 4,096.
 
 **Tests.** `tests/aggregation/test_ranges.py`.
+
+## What remains
+
+One refusal needs no fault. Before the key holders have answered for a task with 13 or more sites, the plan assumes that it meets its class minimum, so that small sites train the encoder from the first round.
+If it does not, that round is refused with `below_class_minimum` and repeated at once. Releasing any part of it would expose those labels, and assuming the opposite would keep the small sites out of every federation's first step.

@@ -375,4 +375,4 @@ async def test_the_page_tells_validation_from_training_and_marks_an_outage_that_
         await expect(page.locator("#activity .badge").first).to_have_text("1 of 2 heads converged")
         await expect(page.locator("#activity .good")).to_have_count(0)
         output = await run_command("status", "--admin-directory", cluster.admin_directory)
-        assert "1 of 2 heads are stale" in output and "Converged" not in output
+        assert "1 of 2 heads converged" in output and "Converged" not in output

@@ -50,7 +50,7 @@ def show_status(
     print_line(f"{status.name}: version {status.latest.version}, epoch {status.epoch}", style="bold")
     print_line(_describe_activity(status))
     if status.cycle is not None:
-        print_line(_describe_cycle(status.cycle, status.latest.stale_tasks, len(status.tasks)))
+        print_line(_describe_cycle(status.cycle, [task.state for task in status.tasks.values()]))
         _print_challenger(status.cycle)
     if status.has_pending_migration:
         print_line("A change of the model is pending. It is committed before the next round.")
@@ -97,7 +97,7 @@ def _describe_activity(status: ClusterStatus) -> str:
     return "Waiting for the next round."
 
 
-def _describe_cycle(cycle: CycleStatus, stale_tasks: Sequence[str], task_count: int) -> str:
+def _describe_cycle(cycle: CycleStatus, head_states: Sequence[str]) -> str:
     origin = f"started on version {cycle.base_version}, because {_CYCLE_REASONS[cycle.reason]}."
     if cycle.state == "training":
         description = f"Training: the cycle {origin}"
@@ -105,10 +105,9 @@ def _describe_cycle(cycle: CycleStatus, stale_tasks: Sequence[str], task_count: 
         description = (
             f"Incomplete: the encoder missed rounds, and rounds now only validate. The last cycle {origin}"
         )
-    elif stale_tasks:
+    elif (count := head_states.count("converged")) < len(head_states):
         description = (
-            f"{len(stale_tasks)} of {task_count} heads are stale, and rounds only validate. "
-            f"The last cycle {origin}"
+            f"{count} of {len(head_states)} heads converged: rounds only validate. The last cycle {origin}"
         )
     else:
         description = f"Converged: rounds only validate. The last cycle {origin}"

@@ -4,12 +4,12 @@ import { createBadge, createHtml, getElement, updateContent } from "./dom.js";
 import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
 import { hasProblem } from "./sites.js";
 
-/** An ended cycle has converged only for the heads that are not stale. */
-function describeProgress({ cycle, latest, tasks }) {
+/** An ended cycle may have left heads stale, or without evidence. */
+function describeProgress({ cycle, tasks }) {
   if (cycle?.state !== "converged") return ["Training", "good"];
-  if (latest.stale_tasks.length === 0) return ["Converged", "good"];
   const states = Object.values(tasks).map((task) => task.state);
-  return [`${states.filter((state) => state === "converged").length} of ${states.length} heads converged`, "warning"];
+  const count = states.filter((state) => state === "converged").length;
+  return count === states.length ? ["Converged", "good"] : [`${count} of ${states.length} heads converged`, "warning"];
 }
 
 /** Return the federation's state, its tone, and the reason why no round is open. */
