@@ -1,6 +1,6 @@
 """Time and peak memory of `mtfed data import`, of a nightly append, and of `data undo` and `data remove`.
 
-python benchmarks/nightly_import.py [--stay-counts 100000 1000000] [--programs mtfed other/bin/mtfed]
+python benchmarks/nightly_import.py [--stay-counts 25000 1000000] [--programs mtfed other/bin/mtfed]
 
 A stay has a text identifier, 200 events of 50,000 codes with units, and one label. A night adds 40 events to
 each of the last 1,500 stays, to 100 earlier patients and to 300 new ones, and repeats the previous night.
@@ -98,7 +98,7 @@ def measure_program(program: str, directory: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--stay-counts", type=int, nargs="+", default=[1000, 100_000])
+    parser.add_argument("--stay-counts", type=int, nargs="+", default=[25_000])
     parser.add_argument("--programs", nargs="+", default=["mtfed"], help="they run alternately")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--write-exports", type=Path, help=argparse.SUPPRESS)
