@@ -92,6 +92,7 @@ def record_cycles(
             if has_ended:
                 if age < single_absence_age + 2 * _SINGLE_ABSENCE_ROUND_COUNT:
                     raise ValueError(f"single_absence_age is too late for a cycle of {age} rounds")
+                federation.commit_round(plan, payloads)  # Otherwise the next request would extend this cycle.
                 break
             federation.commit_round(plan, {key: payloads[key] for key in payloads.keys() - absent_sites})
             age += plan.code is not None
