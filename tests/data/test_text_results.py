@@ -448,3 +448,9 @@ def test_a_code_without_its_leading_zeros_is_no_measurement(tmp_path):
 def test_a_count_of_diagnoses_is_a_measurement(tmp_path):
     features = derive_features(import_results(tmp_path, ["3", "11"] * 12, "X,DIAGNOSES"))
     assert [(spec.code, spec.mean) for spec in features] == [("DIAGNOSES", 7)]
+
+
+@pytest.mark.parametrize(("code", "cells"), [("gender_male", "tf"), ("GENDER", "YN")])
+def test_a_flag_may_be_named_like_a_sex(tmp_path, code, cells):
+    directory = import_results(tmp_path, cells, f"X,{code}")
+    assert load_features(directory, [FeatureSpec(code=code, mean=0.5, std=0.5)])[:, 0, 0].tolist() == [1, -1]

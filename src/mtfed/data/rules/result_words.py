@@ -26,7 +26,8 @@ _WORD_FLAG = (
     r"^[↑↓▲▼*!]+\s*|\s*(?:[↑↓▲▼*!]+|[(\[\uff08](?:aa?|h|n|abn|(?:ab)?normal|critical|[-+*!])[)\]\uff09])$"
 )
 """A laboratory's mark on a word, as in `Positive (A)`."""
-_SEX_CODE = re.compile(r"sex|gender|性别", re.IGNORECASE)
+_SEX_CODE = re.compile(r"^(?!.*(?:male|男|女)).*(?:sex|gender|性别)", re.IGNORECASE)
+"""A code such as `gender_male` is a flag."""
 _MAXIMUM_FLAG_STD = 0.6
 """A flag has at most 0.5, before rounding."""
 _FLAG_STD_TOLERANCE = 0.02
@@ -99,7 +100,9 @@ def find_schema_words(spec: FeatureSpec, rule: MappingRule, *, is_category: bool
     """
     if spec.kind:
         return FLAG_WORDS if spec.kind in ("flag", "occurrence") else NO_WORDS, True
-    words = Words.PLAIN if is_sex_code(spec.code) else UNAMBIGUOUS_WORDS if is_category else FLAG_WORDS
+    words = UNAMBIGUOUS_WORDS if is_category else FLAG_WORDS
+    if is_sex_code(spec.code):
+        words = Words.PLAIN if spec.mean is None else UNAMBIGUOUS_WORDS
     if spec.unit == BOOLEAN_UNIT or spec.mean is None or spec.std is None or rule.offset:
         return words, spec.unit == BOOLEAN_UNIT
     mean, std = spec.mean / rule.factor, spec.std / abs(rule.factor)
