@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from mtfed.data.dataset import load_dataset
 from mtfed.data.meds.reader import MedsReader
-from mtfed.data.preparation import prepare_directory
 from mtfed.data.read_policy import UNRESTRICTED
 from mtfed.data.rules.normalization import ReadRules, normalize_events
 from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, read_rules, write_rules
@@ -71,11 +70,6 @@ def read_events(directory, policy=UNRESTRICTED, features=None):
     reader = MedsReader(directory, policy)
     rules = ReadRules(reader.rules, reader.mapping, features)
     return pl.concat(normalize_events(events, rules) for events in reader.iterate_stored_events())
-
-
-def prepare_rules(directory):
-    prepare_directory(directory, directory / RULES_FILE)
-    return directory
 
 
 def state_rules(directory, **lines):

@@ -278,3 +278,16 @@ def test_the_previous_reading_keeps_a_lone_midnight_among_hourly_results(tmp_pat
     assert not load_features(write_subjects(tmp_path, events + TIMED_EVENTS), FEATURES)[0, 0].any()
     assert CliRunner().invoke(app, ["prepare", str(tmp_path), "--previous-reading"]).exit_code == 0
     assert load_features(tmp_path, FEATURES)[0, 0].any()
+
+
+@pytest.mark.parametrize("is_mapped_first", [False, True])
+def test_the_earliest_birth_under_a_local_code_is_no_placeholder(tmp_path, is_mapped_first):
+    births = [(subject, datetime(1930 + 10 * (subject > 2), 1, 1), "DOB", None) for subject in SUBJECTS]
+    (write_subjects(tmp_path, births + TIMED_EVENTS) / "metadata").mkdir()
+    for is_mapped in (is_mapped_first, True):
+        (tmp_path / "metadata/code_mapping.csv").write_text(
+            "local_code,code\n" + "DOB,MEDS_BIRTH\n" * is_mapped
+        )
+        preparation.prepare_directory(tmp_path, tmp_path / RULES_FILE)
+    assert bool(read_rules(tmp_path / RULES_FILE).proposed[0].placeholder_times) != is_mapped_first
+    assert load_features(tmp_path, [FeatureSpec(code="MEDS_BIRTH"), FEATURES[1]])[:, 0, 0].all()

@@ -259,3 +259,14 @@ def test_another_tools_result_time_and_status_apply_unless_they_are_ignored(tmp_
     )
     assert load_features(tmp_path, [GLUCOSE])[0, 0, LAST] == 1
     assert load_features(state_rules(tmp_path, ignored_columns=(column,)), [GLUCOSE])[0, 0, LAST] == 2
+
+
+def test_a_column_named_modifier_is_read_beside_other_metadata_and_a_nested_status(tmp_path):
+    events = create_events([(1, NOW, "GLUCOSE", 120)]).with_columns(
+        modifier=pl.lit("Urine"), status=pl.lit(["final"])
+    )
+    (write_meds(tmp_path, events) / "metadata").mkdir()
+    (tmp_path / "metadata/dataset.json").write_text(
+        '{"dataset_version": NaN, "code_modifier_columns": ["modifier"]}'
+    )
+    assert load_features(tmp_path, [FeatureSpec(code="GLUCOSE//Urine", mean=100, std=20)])[0, 0, LAST] == 1

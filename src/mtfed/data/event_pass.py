@@ -118,7 +118,7 @@ def extract_events(
     """
     rules, profiler = _compile_rules(reader, features), EventProfiler(features, reader.mapping, rows)
     is_surveying = survey is None and not reader.has_complete_rules()
-    survey = Survey(reader.rules) if is_surveying else survey
+    survey = Survey(reader.rules, reader.mapping) if is_surveying else survey
     last_rows = rows.group_by("subject_id").agg(pl.max("prediction_time"))
     is_feature = (
         pl.col("code_index").is_not_null()

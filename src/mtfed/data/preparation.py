@@ -51,10 +51,10 @@ def complete_rules(
     """Append the proposals that no import has made: for another tool's rows, and for label columns."""
     reader, survey = MedsReader(directory, policy, rules), None
     if reader.has_foreign_events():
-        survey = Survey(reader.rules)
+        survey = Survey(reader.rules, reader.mapping)
         for events in reader.iterate_stored_events():
             survey.observe_events(events.filter(pl.col("batch").is_null()) if "batch" in events else events)
-        rules = rules.add_proposal(survey.create_proposal(reader.rules, 0, reader.mapping))
+        rules = rules.add_proposal(survey.create_proposal(reader.rules, 0))
     return propose_label_codes(
         directory, rules, batch=0, policy=policy, minimum_repeat_count=minimum_repeat_count
     ), survey

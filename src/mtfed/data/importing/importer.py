@@ -92,7 +92,7 @@ def _stage_import(
     )
     context.subject_ids = subjects.select("identifier", "subject_id")
 
-    history, survey = ImportHistory(batches, context.files), Survey(rules)
+    history, survey = ImportHistory(batches, context.files), Survey(rules, mapping)
     is_utc = True in context.offsets.descriptions
     zones = _select_zones(rules, shards.zone, context.offsets.first_seconds) if is_utc else HospitalZones()
     merger = EventMerger(EventDescriber(rules, mapping, zones), history, options.dated_results)
@@ -122,7 +122,7 @@ def _stage_import(
         for rows in (rows for task in labels.tasks for rows in labels.iterate_labels(task)):
             survey.observe_offsets(rows.select("utc_offset_seconds", time="prediction_time"))
     if event_changes.added_row_count or survey.offsets:
-        rules = rules.add_proposal(survey.create_proposal(rules, writer.number, mapping))
+        rules = rules.add_proposal(survey.create_proposal(rules, writer.number))
     label_columns = {task: sorted(entry.column_names) for task, entry in labels.tasks.items()}
     for batch in batches[-1:]:
         for task, names in batch.label_columns.items():

@@ -19,7 +19,7 @@ _AFTER_ALL_BATCHES = 10**12
 
 def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) -> Iterator[Finding]:
     """Compare the rules in force with those that `survey`, which has all events, would propose."""
-    proposal = survey.create_proposal(reader.rules, _AFTER_ALL_BATCHES, reader.mapping)
+    proposal = survey.create_proposal(reader.rules, _AFTER_ALL_BATCHES)
     readings = (
         profile.readings.group_by("local_code", "static_source").agg(pl.sum("^.*_count$")).sort("local_code")
     )
@@ -32,7 +32,7 @@ def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) 
     def select_readings(codes: Iterable[str], condition: pl.Expr) -> pl.DataFrame:
         return readings.filter(pl.col("local_code").is_in(list(codes)), condition)
 
-    counts = survey.count_missing_times(reader.mapping)
+    counts = survey.count_missing_times()
     is_used = (pl.col("static_count") > 0) & pl.col("static_source").ne_missing("stated")
     lossy = select_readings(proposal.timed_codes, is_used).join(counts, left_on="local_code", right_on="code")
     for row in lossy.iter_rows(named=True):

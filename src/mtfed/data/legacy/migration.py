@@ -147,11 +147,11 @@ def _create_rules(directory: Path, migrated_directory: Path, converter: EventCon
         times_in_utc=converter.is_utc,
     )
     rules = replace(rules, stated=merge_stated_rules(rules.stated, zone), proposed=())
-    survey = survey_directory(reader := MedsReader(migrated_directory, rules=rules))
-    proposal = survey.create_proposal(rules, MIGRATED_BATCH_NUMBER, reader.mapping)
+    survey = survey_directory(MedsReader(migrated_directory, rules=rules))
+    proposal = survey.create_proposal(rules, MIGRATED_BATCH_NUMBER)
     # These two decisions also held under a privacy budget, which ignores proposals.
     decisions = StatedRules(
-        date_codes=tuple(sorted(converter.list_rule_codes())), timed_codes=list_lossy_codes(survey, reader)
+        date_codes=tuple(sorted(converter.list_rule_codes())), timed_codes=list_lossy_codes(survey)
     )
     zones = proposal.time_zones
     if record.utc_offset_seconds and not (zones or record.is_stated):  # The offset may be that of a summer.

@@ -26,7 +26,7 @@ def state_site_rules(directory: Path, rules_path: Path, policy: ReadPolicy) -> N
     decisions = StatedRules(
         date_codes=tuple(date_codes),
         time_codes=() if policy.isolates_subjects else tuple(time_codes),
-        timed_codes=list_lossy_codes(survey_directory(reader), reader),
+        timed_codes=list_lossy_codes(survey_directory(reader)),
     )
     merged, stored = merge_stated_rules(rules.stated, decisions), read_rules(rules_path) or DataRules()
     codes = {name: getattr(merged, name) for name in ("date_codes", "time_codes", "timed_codes")}
@@ -34,12 +34,12 @@ def state_site_rules(directory: Path, rules_path: Path, policy: ReadPolicy) -> N
 
 
 def survey_directory(reader: MedsReader) -> Survey:
-    survey = Survey(reader.rules)
+    survey = Survey(reader.rules, reader.mapping)
     for events in reader.iterate_stored_events():
         survey.observe_events(events)
     return survey
 
 
-def list_lossy_codes(survey: Survey, reader: MedsReader) -> tuple[str, ...]:
+def list_lossy_codes(survey: Survey) -> tuple[str, ...]:
     """List the codes whose events without a time were ignored, also under a privacy budget."""
-    return tuple(sorted(survey.count_missing_times(reader.mapping).filter("has_lost_times")["code"]))
+    return tuple(sorted(survey.count_missing_times().filter("has_lost_times")["code"]))

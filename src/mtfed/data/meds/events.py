@@ -1,6 +1,7 @@
 """Streaming the stored events of a MEDS directory, in frames that have all rows of their subjects."""
 
 import io
+import json
 import os
 import tempfile
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -71,12 +72,12 @@ def read_modifier_columns(directory: Path) -> list[str]:
     """Read the columns that MEDS declares as parts of the code, other than those with their own meaning."""
     try:
         text = (path := directory / METADATA_FILE).read_text(encoding="utf-8-sig")
-        names = msgspec.json.decode(text, type=_DatasetMetadata).code_modifier_columns or []
+        names = msgspec.convert(json.loads(text), _DatasetMetadata).code_modifier_columns or []
     except FileNotFoundError:
         return []
-    except (msgspec.DecodeError, UnicodeError) as error:
+    except ValueError as error:
         raise DataError(f"cannot read {path}: {error}") from error
-    return [name for name in names if name not in STORED_SCHEMA]
+    return [name for name in names if name == "modifier" or name not in STORED_SCHEMA]
 
 
 def iterate_file_events(
@@ -93,14 +94,18 @@ def iterate_file_events(
         name: propose_role(normalize_column_name(name), {"code"})
         for name in file.column_types.keys() - {*fact_columns, *modifier_columns, *ignored_columns}
     }
-    status_columns = sorted(name for name, role in roles.items() if role == STATUS)
+    status_columns = sorted(
+        name
+        for name, role in roles.items()
+        if role == STATUS and not pa.types.is_nested(file.column_types[name])
+    )
     time_columns = [
         name
         for name, role in roles.items()
         if KNOWN_TIME in (name, role) and _is_instant_type(file.column_types[name])
     ]
     optional_columns = [*value_columns, *fact_columns, *modifier_columns, *status_columns, *time_columns]
-    for batch in file.iterate_batches(_KEY_COLUMNS, optional_columns):
+    for batch in file.iterate_batches(_KEY_COLUMNS, list(dict.fromkeys(optional_columns))):
         values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
         with translate_errors(file.path):
             events = batch.select(

@@ -211,8 +211,10 @@ class CodeResolver:
         elif timed_batch is not None or code.key in self._first_batches["static_codes"]:
             source = "proposed"
         placeholder = self._placeholder_times.get(code.key) or self._placeholder_times.get(code.target_key)
+        is_birth = target.strip().upper().startswith(BIRTH_CODE)
+        placeholder = None if is_birth else placeholder  # It may have been proposed before the mapping.
         return TimeReading(
-            is_birth=target.strip().upper().startswith(BIRTH_CODE),
+            is_birth=is_birth,
             has_literal_times=has_literal_times,
             is_midnight_time=has_literal_times or "time_codes" in code.stated,
             is_stated_date=not has_literal_times and "date_codes" in code.stated,

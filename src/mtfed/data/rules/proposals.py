@@ -1,5 +1,6 @@
 """Proposing rules from the statistics of a batch. The reader never computes these."""
 
+import functools
 from collections.abc import Callable, Iterable
 from datetime import date, datetime, timedelta
 
@@ -45,15 +46,16 @@ def propose_rules(
 
     The rows are read once. Each subject's should be in one frame.
     """
-    survey = Survey(rules)
+    survey = Survey(rules, mapping or CodeMapping())
     for events in iterate_events():
         survey.observe_events(events)
-    return rules.add_proposal(survey.create_proposal(rules, batch, mapping or CodeMapping()))
+    return rules.add_proposal(survey.create_proposal(rules, batch))
 
 
 class Survey:
-    def __init__(self, rules: DataRules) -> None:
+    def __init__(self, rules: DataRules, mapping: CodeMapping) -> None:
         self._rules, self.words = rules, WordSurvey()
+        self._get_mapped_code = functools.cache(mapping.get_mapped_code)
         self._codes, self._slots = Totals(["code"]), Totals(["code", "slot"])
         self._years, self._old_times = Totals(["code", "year"]), Totals(["code", "year", "time"])
         self._subjects, self._last_midnights = Totals(["kind"]), Totals(["code", "time"])
@@ -66,7 +68,8 @@ class Survey:
         events = events.with_columns(pl.col("code").cast(pl.Categorical), pl.coalesce(_TIME, "known_time"))
         self.words.observe_events(events)
         codes = events["code"].unique()
-        birth_codes = codes.filter(pl.select(is_birth(pl.lit(codes.cast(pl.String)))).to_series())
+        names = pl.Series(map(self._get_mapped_code, codes.to_list()), dtype=pl.String)
+        birth_codes = codes.filter(pl.select(is_birth(pl.lit(names))).to_series())
         events = events.select(
             *_SURVEYED_COLUMNS,
             times.find_midnight_days(events, HospitalZones.from_events(events, self._rules)),
@@ -116,7 +119,7 @@ class Survey:
         real = instants.remove(calendar.is_placeholder_date(_TIME))
         self.offsets.update(real.select(_TIME.dt.date(), "utc_offset_seconds").drop_nulls().unique().rows())
 
-    def create_proposal(self, rules: DataRules, batch: int, mapping: CodeMapping) -> Proposal:
+    def create_proposal(self, rules: DataRules, batch: int) -> Proposal:
         """A line is proposed once. Only a later batch may turn a static code into a timed one."""
         sections = rules.list_sections(batch)
         own_sections = (item for item in rules.proposed if item.batch == batch)
@@ -132,7 +135,7 @@ class Survey:
             keys = set(map(normalize_spelling, listed + decided_codes))
             return tuple(sorted(code for code in codes if normalize_spelling(code) not in keys))
 
-        counts = self.count_missing_times(mapping)
+        counts = self.count_missing_times()
         is_timed = pl.col("untimed_count") == 0
         lossy = counts.filter("has_lost_times")
         # A static code stays so, unless the batch has it during stays.
@@ -161,7 +164,7 @@ class Survey:
             replace(proposal, times="calendar") if self._has_calendar_times() and not has_line else proposal
         )
 
-    def count_missing_times(self, mapping: CodeMapping) -> pl.DataFrame:
+    def count_missing_times(self) -> pl.DataFrame:
         """Count each `code`'s subjects with and without times, with those of the codes that map to the same.
 
         `has_lost_times` marks a code whose events without a time are not static: its other events are as
@@ -169,7 +172,7 @@ class Survey:
         """
         untimed, timed, late = map(pl.col, ("untimed_count", "timed_count", "late_count"))
         counts = self._codes.merge_tables()
-        names = [mapping.get_mapped_code(code) for code in counts["code"]]
+        names = list(map(self._get_mapped_code, counts["code"]))
         counts = counts.with_columns(
             key=pl.Series(map(normalize_spelling, names), dtype=pl.String),
             family=pl.Series([get_family_prefix(name) or None for name in names], dtype=pl.String),
