@@ -40,6 +40,11 @@ a result time at 00:00 like an equal event time. The property test showed that i
 | PhysioNet 2012: mortality, long stay, creatinine rise | .8645, .7462, .8047 | .8644, .7461, .8044 |
 | MIMIC-IV demo: mortality, long stay, readmission | .605, .642, .609 | .605, .639, .608 |
 
+The cost is largest where all times are whole hours of calendar dates. With PhysioNet 2019 imported so, one laboratory result in 24
+is a day late, and one model's R² for the peak creatinine was .849 instead of .869. `midnight = "time"` restores it, and a warning
+asks for that line. A proposal cannot, for the reason above. A column of the schema could, but would leak for a single patient of a
+site that writes dates as 00:00.
+
 Under an old schema, PhysioNet 2019 is identical in 15,596 rows, and PhysioNet 2012 differs in 106 of 12,000, by the rule that a
 distant 0 is missing. The synthetic cohorts have minutes, so 5% of their subjects had a result at 00:00 by chance; they now state
 `midnight = "time"`, which restores the model hashes. I expected that line to restore the demo too. It left 29 rows different,
@@ -87,7 +92,18 @@ sort. On PhysioNet 2019 (6.4 million events; 0.4.3 took 12.5 CPU seconds), the f
 only about unusual times and values took `annotate_events` from 6.5 to 3.5, and lazy queries took the survey from 5.5 to 4.2 and
 the profile from 3.5 to 3.0.
 
-SPEED
+A site's first load of 20 million synthetic events (100,000 stays, 50,000 local codes, 4,096 in the schema), with its proposals and
+its cache, in three alternating runs on 3 threads:
+
+| | CPU seconds | Peak memory, GB |
+|---|---|---|
+| 0.4.3 | 103, 94, 94 | 1.2 |
+| Now | 92, 85, 79 | 1.4 to 1.6 |
+
+Ten times as much, 1 million stays and 200 million events, took 655 CPU seconds and 2.3 GB in one run. Proposing is a pass of its
+own, about a third of that. `normalize_events` takes about 20 ms for one patient of about 120 events, nearly all of it the fixed
+cost of some 50 Polars calls. Looking up only the frame's own codes and building constant expressions once took that from 27.
+A score within 10 ms needs fewer calls.
 
 ## What did not shrink
 

@@ -18,7 +18,7 @@ from mtfed.data.rules.normalization import ReadRules, normalize_events
 from mtfed.data.rules.proposals import propose_rules
 from mtfed.data.rules.records import RULES_FILE, DataRules, read_rules
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError
+from mtfed.protocol.errors import DataMismatchError, DataWarning
 from tests.data.samples import (
     NOW,
     TASKS,
@@ -32,7 +32,7 @@ from tests.data.samples import (
     write_parquet,
 )
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*(are ignored|pile up)")
+pytestmark = pytest.mark.filterwarnings("ignore:.*(are ignored|pile up at)")
 
 SUBJECTS = range(48)
 MIDNIGHT = subtract_hours(12)
@@ -291,3 +291,12 @@ def test_the_earliest_birth_under_a_local_code_is_no_placeholder(tmp_path, is_ma
         preparation.prepare_directory(tmp_path, tmp_path / RULES_FILE)
     assert bool(read_rules(tmp_path / RULES_FILE).proposed[0].placeholder_times) != is_mapped_first
     assert load_features(tmp_path, [FeatureSpec(code="MEDS_BIRTH"), FEATURES[1]])[:, 0, 0].all()
+
+
+def test_many_lone_midnights_among_hourly_times_ask_for_the_rule(tmp_path):
+    events = [(s, subtract_hours(7 * (s + step)), "X", None) for s in SUBJECTS for step in range(72)]
+    with pytest.warns(DataWarning, match='144 results at 00:00 of .X. .* midnight = "time"'):
+        load_features(write_subjects(tmp_path, events + TIMED_EVENTS), FEATURES)
+    assert not load_site_dataset(
+        state_rules(tmp_path, midnight="time"), features=FEATURES, tasks=TASKS
+    ).warnings

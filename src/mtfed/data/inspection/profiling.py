@@ -215,6 +215,7 @@ def _count_readings(events: pl.LazyFrame) -> pl.LazyFrame:
             static_count=(_TIME.is_null() & is_used).sum(),
             midnight_count=pl.sum("is_assumed"),
             date_count=pl.sum("is_date"),
+            delayed_count=pl.sum("is_delayed"),
             rejected_count=pl.count("rejected_value"),
             value_count=pl.count("valid_value"),
         )

@@ -15,6 +15,8 @@ from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.rules.zones import EXTREME_ZONES
 
 _AFTER_ALL_BATCHES = 10**12
+_HOURLY_FRACTIONS = (1 / 100, 1 / 12)
+_MINIMUM_DELAYED_COUNT = 100
 
 
 def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) -> Iterator[Finding]:
@@ -74,6 +76,20 @@ def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) 
             f"as a positive one; export 'no' or 0 instead, or {advice}",
             "wrong_unit",
             needs_proposal=True,
+        )
+
+
+def inspect_delayed_midnights(profile: Profile, reader: MedsReader) -> Iterator[Finding]:
+    """Find codes whose 00:00 is about as common as any other hour. Only the user may make it a time."""
+    counts = profile.readings.group_by("local_code").agg(pl.sum("event_count", "delayed_count"))
+    hourly = counts.filter((pl.col("delayed_count") / pl.col("event_count")).is_between(*_HOURLY_FRACTIONS))
+    if (
+        count := hourly["delayed_count"].sum()
+    ) >= _MINIMUM_DELAYED_COUNT and not reader.rules.stated.midnight:
+        codes = format_codes(hourly.sort("delayed_count", "local_code", descending=True)["local_code"])
+        yield Finding(
+            f"{count} results at 00:00 of {codes} count as dates, and so are known a day late, although "
+            f'they do not pile up. If they are times of day, state midnight = "time" in {RULES_FILE}'
         )
 
 
