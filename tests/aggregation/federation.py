@@ -21,7 +21,6 @@ from mtfed.tasks.statistics import (
     create_statistics,
     flatten_statistics,
     get_statistics_dtype,
-    parse_statistics,
 )
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, encode_update, validate_update
@@ -208,4 +207,4 @@ class Federation:
 def decode_statistics(residues, head_size):
     """Return the statistics in a task's unmasked segment."""
     value_count = get_statistics_dtype(head_size).itemsize // residues.itemsize
-    return parse_statistics(decode_fixed_point(residues[:value_count]), head_size)
+    return decode_fixed_point(residues[:value_count]).view(get_statistics_dtype(head_size)).reshape(())

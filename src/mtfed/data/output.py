@@ -12,6 +12,7 @@ from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
 
 SITES_DIRECTORY = "sites"
 TEST_DIRECTORY = "test"
@@ -48,7 +49,7 @@ def write_federation_files(
     write_features(directory / "features.csv", features)
     task_tables = {
         task: {"type": settings.type}
-        | ({"mean": settings.mean, "std": settings.std} if settings.type == "regression" else {})
+        | ({"mean": settings.mean, "std": settings.std} if create_task_type(settings).is_continuous else {})
         for task, settings in tasks.items()
     }
     federation = {

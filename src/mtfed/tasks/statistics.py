@@ -113,12 +113,6 @@ def flatten_statistics(terms: TaskStatistics) -> Doubles:
     return terms.reshape(-1).view(np.float64)
 
 
-def parse_statistics(
-    values: Doubles, head_size: int | None, extra_fields: Mapping[str, int] = {}
-) -> TaskStatistics:
-    return values.view(get_statistics_dtype(head_size, extra_fields)).reshape(())
-
-
 def describe_scalars(terms: TaskStatistics) -> dict[str, object]:
     """Return the scalar fields of `terms` by name, with a dictionary for each nested record."""
     terms = average_outputs(terms)

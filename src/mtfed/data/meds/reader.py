@@ -206,7 +206,11 @@ class MedsReader:
             table = table.select(*ROW_IDENTITY, label=label).drop_nulls("label").drop_nans()
             table = table.sort(ROW_IDENTITY)
         table = self.remove_placeholder_rows(table, f"rows of task {task}")
-        is_valid = table["label"].is_in([0.0, 1.0]) if task_type == "binary" else table["label"].is_finite()
+        is_valid = (
+            table["label"].is_finite()
+            if TASK_TYPES[task_type].is_continuous
+            else table["label"].is_in([0.0, 1.0])
+        )
         if not is_valid.all():
             raise DataError(f"{path}: {table['label'].filter(~is_valid)[0]:g} is not a {task_type} label")
         if (conflicts := table.filter(IS_REPEATED_ROW, pl.col("label").diff() != 0)).height:
