@@ -86,6 +86,18 @@ def test_one_of_three_sites_keeps_withholding_although_only_two_vote(tmp_path):
         assert federation.run_round().heads["days"].site_weights.keys() == {"site-0", "site-1"}
 
 
+def test_a_site_keeps_withholding_while_a_forgetting_cycle_has_no_medians(sites, tmp_path):
+    faulty_sites = sites | {FAULTY_ID: invert_task(sites[FAULTY_ID], "common")}
+    federation = create_federation(
+        tmp_path, faulty_sites, tasks={task: TASKS[task] for task in ("common", "days")}
+    )
+    run_rounds(federation, 3)
+    federation.forgetting_count += 1
+    for _ in range(3):
+        assert FAULTY_ID not in federation.run_round().heads["common"].site_weights
+        assert "common" in federation.withheld_tasks[FAULTY_ID]
+
+
 def test_labels_that_a_majority_changes_become_the_reference(sites, tmp_path):
     federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]})
     run_rounds(federation, 2)

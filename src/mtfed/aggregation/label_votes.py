@@ -69,7 +69,12 @@ class LabelVoting:
                 or age == 0
                 or (reference.head_version != head_version and (cycle.has_ended or age in _VOTING_AGES))
             )
-            checks[task] = LabelCheck(head_version=head_version, collects_votes=is_due, reference=reference)
+            checks[task] = LabelCheck(
+                head_version=head_version,
+                collects_votes=is_due,
+                reference=reference,
+                is_overruled=task in self._overruled_tasks,
+            )
             if is_due:
                 extra_fields[task] = extra_fields.get(task, {}) | {VOTE_FIELD: VOTE_LENGTH}
         return replace(

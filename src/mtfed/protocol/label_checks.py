@@ -21,3 +21,5 @@ class LabelCheck(Struct, frozen=True, kw_only=True):
     """That of the round's base version."""
     collects_votes: bool
     reference: LabelReference | None
+    is_overruled: bool = False
+    """Whether half of the task's sites withhold it. Without a `reference`, only this ends a withholding."""

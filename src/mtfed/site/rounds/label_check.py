@@ -85,7 +85,12 @@ class LabelChecker:
                     has_noise=self._policy.minimum_subject_count > 0,
                 )
             self._scored_versions |= due_versions
-        previous, self.withheld_tasks = self.withheld_tasks or {}, {}
+        previous = self.withheld_tasks or {}
+        self.withheld_tasks = {
+            task: text
+            for task, text in previous.items()
+            if task not in checks or not (checks[task].reference or checks[task].is_overruled)
+        }
         for task, check in checks.items():
             evidence = self._evidence.get(task, LabelEvidence())
             if check.reference and (
