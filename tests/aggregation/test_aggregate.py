@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "132e6abe16635d0e457e7552609c9270dd700e7df3b1394faadead40de4fa2a9"
+GOLDEN_MODEL_HASH = "45431a078438fef5747cadbcb2e92ff80613701d24ef64854068ef7eea918dbc"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

@@ -43,7 +43,9 @@ def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
             values = np.concatenate([part[field] for part in terms])
             noise = noise_ratio * bound * generator.normal(size=values.shape[1])
             sums[field] = sum_bounded_terms(values, np.arange(len(values)), bound) + noise
-        state = advance_finishing(state, sums, noise_ratio=noise_ratio, weight=1.0, **options)
+        state = advance_finishing(
+            state, sums, task_weight=1.0, noise_ratio=noise_ratio, weight=1.0, **options
+        )
     return state.coefficients[::2]
 
 

@@ -100,6 +100,7 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
         task_type=create_task_type(plan.settings.tasks[task]),
         head=directive.state.get_task(task),
         event_count=directive.event_counts[task],
+        task_weight=directive.task_weights[task],
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
         weight=(delivered_share * delivered_share) * (delivered_share * delivered_share),
     )

@@ -48,7 +48,7 @@ _TRANSIENT_ROUND_COUNT = 2
 """The running means start with the last of these rounds. The earlier ones have provisional units."""
 _PATH_LIMITS = {False: 3.0, True: 10.0}
 """By `is_continuous`, in standard deviations of the path's output. A long stay's counts can be extreme."""
-_MAXIMUM_TAIL_FACTOR = 2.5
+_MAXIMUM_TAIL_FACTOR = 4.0
 _MAXIMUM_HEAD_SCALE = 1.5
 _PRIOR_SCALES = (0.2, 0.1)
 """Of the Cauchy priors of the path's and the head's standardized coefficient, times the root of the mean
@@ -57,6 +57,8 @@ _DEFAULT_HEAD_SCALE = 0.7
 _HARMLESS_SCALE = 0.04
 """A head that few validation subjects can judge keeps the first of these, or the second in the units of
 `_PRIOR_SCALES` if that is less. A rare outcome's ranking gains from it, and no loss is noticeable."""
+_MEMORIZING_WEIGHT = 0.03
+"""The encoder hardly memorizes a task with less weight, so its head's default can be as large as its path."""
 _DEFAULT_ODDS = 1.5
 _RANGE_ODDS = 0.5
 """The prior odds of a coefficient's default, and their rise with each prior scale in its range. A head that
@@ -108,11 +110,12 @@ def _set_limits(
     root, row_ratio = math.sqrt(event_count), max(head.row_ratio, 1)
     row_gain = math.sqrt(math.sqrt(row_ratio))
     limit = 2 * min(max(math.sqrt(root / 10), 1), 4) * row_gain * state.error_scale
-    mean_limit = min(max(0.6 * root, 2.5), 20) * row_gain * state.error_scale
     if task_type.is_continuous:  # A long tail's clipped errors are far below its standard deviation of 1.
-        mean_limit *= min(max(1 / state.error_scale, 1), _MAXIMUM_TAIL_FACTOR)
+        tail_factor = min(max(1 / state.error_scale / state.error_scale, 1), _MAXIMUM_TAIL_FACTOR)
+        mean_limit = min(max(0.35 * root, 2.5), 20) * tail_factor * row_gain * state.error_scale
     else:  # No row's error exceeds 1.
         limit = min(max(limit, (head.unit_factor or 1) / row_gain), row_ratio)
+        mean_limit = min(max(0.6 * root, 2.5), 20) * row_gain * state.error_scale
         mean_limit = min(max(mean_limit, limit, 1), row_ratio)
     return replace(state, error_limit=limit, mean_error_limit=mean_limit)
 
@@ -173,6 +176,7 @@ def advance_finishing(
     task_type: TaskType,
     head: TaskState,
     event_count: float,
+    task_weight: float,
     noise_ratio: float,
     weight: float,
 ) -> FinishingState:
@@ -209,6 +213,7 @@ def advance_finishing(
         dispersion=_WEIGHTED_VARIANCE_RATIO * dispersion,
         noise_variance=noise_scale * noise_scale,
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
+        task_weight=task_weight,
     )
     if state.round_count + 1 == ROUND_COUNT and evidence < MINIMUM_EVIDENCE:
         scales = np.zeros(2)
@@ -251,6 +256,7 @@ def _estimate_scales(
     dispersion: float,
     noise_variance: float,
     loss_unit: float,
+    task_weight: float,
 ) -> tuple[Doubles, float, float]:
     """Return the posterior mean of the two standardized coefficients, the folds' own, and the evidence.
 
@@ -272,26 +278,29 @@ def _estimate_scales(
         matrix[1, 1] - slope * matrix[0, 1], term[1] - slope * term[0]
     )
     grid, fold_variance = np.arange(_GRID_SIZE) / (_GRID_SIZE - 1), _FOLD_VARIANCE_FACTOR * fold_variance
-    head_scales = grid * _MAXIMUM_HEAD_SCALE * factor[2, 2]
-    default = min(_DEFAULT_HEAD_SCALE * factor[2, 2], _HARMLESS_SCALE / math.sqrt(loss_unit))
-    head_scales = np.append(head_scales, default)
+    path_mean = path_evidence = 0.0
+    if has_path:
+        path_scales = grid * max(2 * fold_estimate, 2 * factor[2, 1], 3 * math.sqrt(min(fold_variance, 1)))
+        path_scales = np.append(path_scales, 0)
+        fold_variances = fold_variance + _FOLD_ERROR * _FOLD_ERROR * path_scales * path_scales
+        path_mean, path_evidence = _compute_posterior(
+            path_scales,
+            [
+                (path_estimate, path_variance),
+                (_FOLD_GAIN * fold_estimate, _FOLD_GAIN * _FOLD_GAIN * fold_variances),
+            ],
+            _PRIOR_SCALES[0] / math.sqrt(loss_unit),
+        )
+    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path_mean / (1 + task_weight / _MEMORIZING_WEIGHT)
+    head_scales = np.append(
+        grid * _MAXIMUM_HEAD_SCALE * factor[2, 2], min(_DEFAULT_HEAD_SCALE * factor[2, 2], limit)
+    )
     head_mean, head_evidence = _compute_posterior(
         head_scales, [(head_estimate, head_variance)], _PRIOR_SCALES[1] / math.sqrt(loss_unit)
     )
-    if not has_path:
-        return np.array([0.0, head_mean]), 0.0, head_evidence
-    path_scales = grid * max(2 * fold_estimate, 2 * factor[2, 1], 3 * math.sqrt(min(fold_variance, 1)))
-    path_scales = np.append(path_scales, 0)
-    fold_variances = fold_variance + _FOLD_ERROR * _FOLD_ERROR * path_scales * path_scales
-    path_mean, path_evidence = _compute_posterior(
-        path_scales,
-        [
-            (path_estimate, path_variance),
-            (_FOLD_GAIN * fold_estimate, _FOLD_GAIN * _FOLD_GAIN * fold_variances),
-        ],
-        _PRIOR_SCALES[0] / math.sqrt(loss_unit),
-    )
     fold_scale = min(max(fold_estimate, 0), 3 * path_mean)
+    if has_path:  # A noisy path can correlate with the head more than with the labels. It is not subtracted.
+        path_mean = max(path_mean, head_mean * factor[2, 1] / factor[2, 2])
     return np.array([path_mean, head_mean]), fold_scale, path_evidence + head_evidence
 
 

@@ -47,7 +47,7 @@ export function createQuorumMeter(count, total, quorum) {
 
 /** The badge of a head's state, which may be one that this page has no tone for. */
 export function createHeadBadge(state) {
-  return createBadge(state, { fresh: "good", converged: "good", stale: "warning" }[state] ?? "neutral");
+  return createBadge(state, { fresh: "good", converged: "good", stale: "warning", no_evidence: "warning" }[state] ?? "neutral");
 }
 
 /** Make `node` equal to `model` and return it, or else return `model`, which then replaces it. */
