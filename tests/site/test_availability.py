@@ -42,58 +42,23 @@ async def wait_for_alert(federation, text):
     await wait_until(has_alert)
 
 
-def add_fields(value, expected):
-    """Add a field to every structure of a decoded message, as a later release might."""
-    if isinstance(expected, msgspec.inspect.StructType) and isinstance(value, dict):
-        for field in expected.fields:
-            add_fields(value.get(field.encode_name), field.type)
-        value["added_later"] = [1.5]
-    elif isinstance(expected, msgspec.inspect.UnionType):
-        for member in expected.types:
-            add_fields(value, member)
-    elif isinstance(expected, msgspec.inspect.DictType):
-        for item in (value or {}).values():
-            add_fields(item, expected.value_type)
-    elif isinstance(expected, msgspec.inspect.CollectionType):
-        for item in value or ():
-            add_fields(item, expected.item_type)
-
-
-async def test_a_site_takes_part_when_every_response_has_new_fields(start_federation):
-    federation = await start_federation(last_version=2)
-    endpoints = {
-        value.path: value for value in vars(site_api).values() if isinstance(value, site_api.Endpoint)
-    }
-
-    async def extend_response(exchange, forward):
-        response = await forward()
-        if exchange.path in endpoints and response.status == 200:
-            document = msgspec.msgpack.decode(response.body)
-            add_fields(document, msgspec.inspect.type_info(endpoints[exchange.path].response_type))
-            response.body = encode(document)
-        return response
-
-    federation.proxy.intercept = extend_response
-    site = await federation.enroll_site()
-    federation.start_site(site)
-    await wait_for_installation(site, 2)
-    assert await federation.list_contributors(2) == ["alpha"]
-
-
-async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdated(start_federation):
+@pytest.mark.parametrize("field_name", ["directive", "unknown_field"])
+async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdated(
+    start_federation, field_name
+):
     federation = await start_federation()
     site = await federation.enroll_site()
 
-    async def change_a_field_type(exchange, forward):
+    async def change_field(exchange, forward):
         response = await forward()
         if exchange.path == site_api.POLL.path and response.status == 200:
             document = msgspec.msgpack.decode(response.body)
             if document["assignment"]:
-                document["assignment"]["directive"] = "changed"
+                document["assignment"][field_name] = "changed"
             response.body = encode(document)
         return response
 
-    federation.proxy.intercept = change_a_field_type
+    federation.proxy.intercept = change_field
     federation.start_site(site)
     await wait_for_outcome(federation, "alpha", "outdated")
     assert (await federation.admin.get_status()).current_round.awaited_sites == ()
