@@ -65,11 +65,14 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
                 return (await admin.get_latest()).version == 3
 
             await wait_until(has_migrated)  # New settings would cancel a pending migration.
-            await train_sites(tmp_path, admin, 5)
+            await train_sites(tmp_path, admin, 6)
             expected = await predict_version(admin, 2, tmp_path)
             with pytest.warns(StaleHeadWarning):
                 np.testing.assert_allclose(await predict_version(admin, 3, tmp_path), expected, atol=1e-6)
-            assert not np.allclose(await predict_version(admin, 5, tmp_path), expected, atol=1e-3)
+            # A challenger trains, with the added code. The served model changes only at its promotion.
+            start, trained = [(await admin.fetch_model(version)).trained for version in (5, 6)]
+            assert len(trained.encoder) > len((await admin.fetch_model(2)).encoder)
+            assert not np.allclose(trained.encoder, start.encoder, atol=1e-4)
             definition = await admin.read_definition(await admin.get_manifest())
             assert (definition.format_version, len(definition.features)) == (1, 3)
             assert (await audit_federation(admin)).violations == ()
