@@ -38,3 +38,20 @@ A first load with the migration took 8.9 s for 0.9 million events and 26.5 s for
 `tests/data/test_properties.py` compares the product with a dictionary. It found two leaks in result times: 00:00 with an offset ended an hour early on the day that daylight saving time ends, and a local midnight written in UTC was no date. A comparison with `zoneinfo` found a third: zones were told apart by weekly probes, which merged Jerusalem into Beirut.
 
 A quick random search alone was too weak. Of three planted faults (a proposal that applies to earlier batches, for two kinds of rule, and an undo without the replaced rows), at times none failed it, because Hypothesis omits rules at random and starts with a minimal example. A fixed sequence through the same machine now fails for all three.
+
+## The main job on the new data path (measured)
+
+One replica and five sites ran as processes, with default settings and the schema from the sites' summaries. Each site started with about 70% of its stays, and got the others in four overlapping CSV appends while it trained. After `admin retrain` had converged, the export was scored on the held-out stays. The figure is the mean of the tasks' AUROC or R². The learning changed too, so this compares releases, not only data paths. These are too few seeds to show a gain.
+
+| Source | Seed | 0.4.3 | New |
+|---|---|---|---|
+| PhysioNet 2019 as CSV, with calendar times | 1 | .7619 | .7637 |
+| The same, upgraded from a converged 0.4.3 before the appends | 1 | | .7665 |
+| PhysioNet 2012 as another tool's MEDS | 1 | .8120 | .8149 |
+| | 2 | .8131 | .8141 |
+
+In the upgrade, the old export had the same six scores to six digits on its migrated test directory.
+
+From CSV, `peak_creatinine` fell from .869 to .852, and `sepsis_hourly` from .790 to .785. The first is the default for 00:00: every time of that data is on the hour, so one result in 24 is known a day late. The model of 0.4.3 also falls to .849 on the new import, and `midnight = "time"` restores .869.
+
+A comparison with 0.4.3 on 28 kinds of result found one more fault: a Boolean such as `gender_male` with `t` and `f` lost its numbers.
