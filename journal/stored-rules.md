@@ -107,5 +107,5 @@ A score within 10 ms needs fewer calls.
 
 ## What did not shrink
 
-The reading side of `data/` grew from 6,174 to about 7,300 lines. The detectors moved instead of vanishing, and rules, modifiers,
+The reading side of `data/` grew from 6,174 to about 7,400 lines. The detectors moved instead of vanishing, and rules, modifiers,
 kinds and zones were added. `deltalake` replaced 215 lines with 65, and reads deletion vectors and time partitions.

@@ -82,6 +82,8 @@ def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) 
 def inspect_delayed_midnights(profile: Profile, reader: MedsReader) -> Iterator[Finding]:
     """Find codes whose 00:00 is about as common as any other hour. Only the user may make it a time."""
     counts = profile.readings.group_by("local_code").agg(pl.sum("event_count", "delayed_count"))
+    dated = [code for section in (reader.rules.stated, *reader.rules.proposed) for code in section.date_codes]
+    counts = counts.remove(pl.col("local_code").is_in(dated))
     hourly = counts.filter((pl.col("delayed_count") / pl.col("event_count")).is_between(*_HOURLY_FRACTIONS))
     if (
         count := hourly["delayed_count"].sum()
