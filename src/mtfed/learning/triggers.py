@@ -38,8 +38,6 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.REQUEST
     if cycle.phase == FinishingPhase.name:  # Its rounds show no more than a validation round would.
         return None
-    if cycle.revised_tasks:
-        return CycleReason.SHIFT
     if cycle.is_provisional and cycle.has_ended:
         return cycle.reason
     due_tasks = _list_lacking_tasks(cycle, context) - _list_deferred_tasks(cycle, context)
@@ -47,6 +45,8 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.NEW_TASK
     if _list_grown_tasks(cycle, context):
         return CycleReason.GROWTH
+    if cycle.revised_tasks:
+        return CycleReason.SHIFT
     return CycleReason.RETURN if due_tasks or _can_restart_again(cycle, context) else None
 
 
