@@ -1,6 +1,7 @@
 """Stale protection: a loss that keeps a stale head's outputs. See journal/stale-protection.md."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 import torch
@@ -36,7 +37,8 @@ class AnchorLoss:
         names = [name for name in sorted(anchors) if name in directive.tasks and name in anchors[name].heads]
         for name in names if self._weight else ():
             task_loss = create_task_loss(directive.tasks[name])
-            outputs = compute_outputs(encoder, anchors[name], [name], features, rows=self._rows)
+            anchor = replace(anchors[name], linear_paths={})  # A path does not depend on the encoder.
+            outputs = compute_outputs(encoder, anchor, [name], features, rows=self._rows)
             targets = task_loss.compute_means(torch.from_numpy(outputs[:, 0]))
             self._terms.append((task_loss, torch.tensor(base.heads[name]), targets))
 
