@@ -101,6 +101,12 @@ keyed alike. The incumbent still serves the sites' label check during that cycle
 A head without its quorum cannot be kept, since it has the site's influence, nor be replaced, by P4. It is removed, which is the one
 exception that the audit makes.
 
+## Stale heads and linear paths
+
+Once heads had linear paths, a warm challenger lowered a stale head's skill from 147 to 123, and four times the anchor's weight did not
+help. The anchor's targets included the path and its outputs did not, so the encoder learned the path again. Without it the head keeps 144.
+No comparison can show such a loss, because a head below its quorum has no sum.
+
 ## On real processes
 
 Three replicas and 9 masked sites, two of them with ε = 8. Three of the rare task's 7 sites were killed during a challenger's training.
