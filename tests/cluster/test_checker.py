@@ -91,7 +91,7 @@ async def test_a_site_that_goes_back_between_two_uploads_is_caught(tmp_path):
 
 
 async def test_a_brief_rollback_is_caught_whether_it_is_stored_or_sent(tmp_path):
-    assert await list_violations(tmp_path, site_module="rolling_back_briefly", site_count=5) == [
+    assert sorted(await list_violations(tmp_path, site_module="rolling_back_briefly", site_count=5)) == [
         "P3: site-000 installed version 1 after version 2",
         "P3: site-001 went back from version 2 to 1",
     ]
