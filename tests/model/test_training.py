@@ -9,6 +9,7 @@ import pytest
 import torch
 
 from mtfed.codec import Model, compute_training_encoder, hash_model
+from mtfed.codec.linear_paths import create_path
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
@@ -275,7 +276,10 @@ def test_an_anchor_keeps_a_stale_heads_outputs(trained):
         before, after = (compute_outputs(encoder, version, ["days"], features) for version in (fresh, model))
         return np.std(after - before)
 
-    assert measure_drift({"days": fresh}) < 0.5 * measure_drift({})
+    drift = measure_drift({"days": fresh})
+    assert drift < 0.5 * measure_drift({})
+    path = create_path(1, len(definition.features)) + 1
+    assert measure_drift({"days": dataclasses.replace(fresh, linear_paths={"days": path})}) == drift
 
 
 def test_training_imports_no_compiler(tmp_path):
