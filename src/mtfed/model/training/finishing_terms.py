@@ -78,10 +78,14 @@ def compute_finishing_terms(state: FinishingState, loss: TaskLoss, rows: ScoredR
     # The error keeps its part of the bound, because scaling down a long stay's would bias the mean.
     errors, others = (torch.cat(means, dim=1) * torch.tensor(MEAN_WEIGHTS)).tensor_split([1], dim=1)
     others /= (others.norm(dim=1, keepdim=True) / (MEAN_BOUND**2 - errors.square()).sqrt()).clamp(min=1)
+    products = sum_subjects(torch.cat([products, fold_products * (not is_held_out)], dim=1))
+    weights = torch.ones_like(errors)
+    if loss.task_type.is_continuous:  # Newton steps overshoot if a long tail's curvature is clipped alone.
+        weights /= (products.norm(dim=1, keepdim=True) / CURVATURE_BOUND).clamp(min=1)
     terms = [
-        sum_subjects(gradients * is_held_out),
-        sum_subjects(fold_gradients * (not is_held_out)),
-        sum_subjects(torch.cat([products, fold_products * (not is_held_out)], dim=1)),
+        weights * sum_subjects(gradients * is_held_out),
+        weights * sum_subjects(fold_gradients * (not is_held_out)),
+        products,
         torch.cat([errors, others], dim=1),
     ]
     return {field: values.numpy() for field, values in zip(BOUNDS, terms, strict=True)}
