@@ -40,8 +40,8 @@ All figures are measured with `benchmarks.wrong_labels` and default settings, at
 Seed 1 predates the finishing rounds. **The target of .02 is missed in two of six cases of seed 3.** The labels' own worth is of that size, and tasks that were not inverted moved by up to .039 between the paired runs.
 The .057 came from the challenger, which was trained without the site, and promoted although it scored .658 against .690. So none follows if the labels have entered only one round.
 
-- No correct site withheld a task in any run: of 35 pairs on 12 natural sites, 720 on 120, and 114 or 117 on 24 synthetic ones. The runs on 120 sites predate the finishing rounds; two inversions there cost .013 and .000.
+- No correct site withheld a task in any run: of 35 pairs on 12 natural sites, 720 on 120, and 114 or 117 on 24 synthetic ones. Two inversions at 120 sites, before the finishing rounds, cost .013 and .000.
 - On 24 synthetic sites, the rare task lost .001. Before the finishing rounds, five tasks of another such cohort lost .003 to .009.
 - On real processes, a converged rare task kept .783 through a wrong export and its correction, with only that site named.
-- With ε = 3 at all 12 natural sites, an inverted outcome was withheld in round 2 and cost nothing. **An inverted regression cost .43 and was not found**; a second run found it in round 7, and ended at an R² of .45. The model must first learn the direction from noisy releases, and the budget then has no round left for a challenger. This is open, with an expected failure.
+- With ε = 3 at all 12 natural sites, an inverted outcome was withheld in round 2 and cost nothing. **An inverted regression cost .43 and was not found**; another draw of the noise found it in round 7, and ended at an R² of .45. The model must first learn the direction from noisy releases, and the budget then has no round left for a challenger. This is open, with an expected failure.
 - A load test found that a cycle which forgets a site cleared the medians, so that the faulty site resumed for a round. A missing median no longer ends a withholding.
