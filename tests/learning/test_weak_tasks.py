@@ -110,12 +110,13 @@ def test_a_migration_during_the_first_cycle_keeps_the_skill_of_a_rare_and_a_weak
         return np.array([compute_skill(federation, task, holdout) for task in ("rare", "days")])
 
     for _ in range(6):
-        parent = federation.run_round()
+        federation.run_round()
     expected = compute_skills()
-    # The sites of one process keep their features, so only the learning state is migrated.
-    manifest = create_migrated_version(federation, tmp_path)[0]
-    federation.manifest = replace(manifest, model_hash=parent.model_hash, specification=parent.specification)
+    features = [replace(feature, unit="mg") for feature in federation.definition.features]
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path, features)
     federation._optimizer_state = None
+    federation.run_round()
+    assert federation.state.cycle.reason == "migration"
     finish_cycle(federation)
     np.testing.assert_array_less(expected - 0.005, compute_skills())
 

@@ -30,6 +30,7 @@ def create_version(number, model_hash, *, site_count=2, is_outdated=False, is_st
         encoder_hash="served",
         head_hashes={"rare": "served"},
         has_challenger="challenger_head_hashes" in hashes,
+        vector_hashes={},
         challenger_head_hashes={},
     )
     return dataclasses.replace(version, **hashes)

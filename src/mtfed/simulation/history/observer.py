@@ -30,6 +30,8 @@ class RebuiltVersion:
     encoder_hash: Digest
     head_hashes: dict[str, Digest]
     has_challenger: bool
+    vector_hashes: dict[str, Digest]
+    """Of the heads without their linear paths, which a migration reorders with the codes."""
     challenger_head_hashes: dict[str, Digest]
     """Those of the heads that the challenger has."""
 
@@ -122,6 +124,9 @@ def _rebuild_version(
             head_hashes={task: codec.hash_head(layout, model, task) for task in manifest.heads},
             encoder_hash=hash_bytes(model.encoder.tobytes()),
             has_challenger=model.challenger is not None,
+            vector_hashes={
+                task: hash_bytes(codec.get_head(layout, model, task).tobytes()) for task in manifest.heads
+            },
             challenger_head_hashes={
                 task: codec.hash_head(layout, model.trained, task)
                 for task in (model.challenger.heads if model.challenger else ())

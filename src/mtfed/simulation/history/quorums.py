@@ -62,7 +62,11 @@ def check_quorums(events: Sequence[Event], observation: Observation) -> Iterator
             default_quorum = max(2, min(math.ceil(2 * site_counts[task] / 3), 30))
             quorum = max(head.quorum, manifest.settings.tasks[task].quorum or default_quorum)
             update_count = len(list_head_sites(manifest, task))
-            is_changed = version.head_hashes[task] != parent.head_hashes.get(task, version.head_hashes[task])
+            before, after = (
+                item.vector_hashes if manifest.is_migration else item.head_hashes
+                for item in (parent, version)
+            )
+            is_changed = after[task] != before.get(task, after[task])
             is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
             is_outdated = bool(head.is_outdated) and not has_model_changed and task in lagging_tasks
             is_outdated &= not version.has_challenger  # The updates are then the challenger's.
