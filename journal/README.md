@@ -24,10 +24,18 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
 | | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
 | | [model-migrations](model-migrations.md) | Changing the model of a running federation |
+| | [learner-interface](learner-interface.md) | The learner behind an interface |
+| | [task-types-and-one-trainer](task-types-and-one-trainer.md) | One trainer, task types without PyTorch, and heads with several outputs |
+| | [challenger-cycles](challenger-cycles.md) | Later cycles as challengers |
+| | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
+| | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
+| | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
+| | [bounded-ranges](bounded-ranges.md) | The size of the encoder's sum refuses no round |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
+| | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
 | | [event-leaks](event-leaks.md) | Dates, missing times, label columns and text results |
@@ -37,6 +45,11 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [data-inspection](data-inspection.md) | Refusing data that does not fit the schema |
 | | [stated-units](stated-units.md) | Comparing stated units before ranges, and absent codes by their names |
 | | [daily-append](daily-append.md) | Adding a daily export |
+| | [stored-rules](stored-rules.md) | Reading each patient by stored rules |
+| | [column-roles](column-roles.md) | Column roles |
+| | [import-batches](import-batches.md) | Imports as batches |
+| | [migration-of-imported-directories](migration-of-imported-directories.md) | Migrating imported directories to stored rules |
+| | [suspect-input](suspect-input.md) | Marking one patient's suspect input |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
 | | [replication-traffic](replication-traffic.md) | Moving updates between replicas |
@@ -64,6 +77,11 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [long-histories](long-histories.md) | Export and restore after a year of versions |
 | | [converged-storage](converged-storage.md) | What a year of validation rounds keeps and writes |
 | | [version-listings](version-listings.md) | Listing, ranking and tagging a year of versions |
+| | [etcd-conformance](etcd-conformance.md) | Four assumptions about etcd disagreed with its source |
+| | [concurrent-commands](concurrent-commands.md) | Concurrent administrative commands nearly livelocked |
+| | [pinned-quorum-tasks](pinned-quorum-tasks.md) | One rule for quorums: a site's tasks are pinned |
+| | [late-reconnection](late-reconnection.md) | Rounds ended before their sites could reconnect |
+| | [one-protocol-version](one-protocol-version.md) | One protocol version, and a status that is true during an upgrade |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
 | | [site-export](site-export.md) | Exporting at a site |
@@ -81,6 +99,9 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |
 | | [source-size](source-size.md) | What could be removed from the source, and what could not |
+| | [checker-missed-a-brief-rollback](checker-missed-a-brief-rollback.md) | The checker missed a brief rollback |
+| | [load-test-violations](load-test-violations.md) | Two violations of an independent load test were its own errors |
+| | [limits-of-faults-and-copies](limits-of-faults-and-copies.md) | Four known issues that are limits |
 
 ## Bugs
 
