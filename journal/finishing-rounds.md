@@ -40,6 +40,18 @@ The validation subjects are a tenth, so they have too few events to fit a scale 
 | The coordinate of an absent path can stay in the solve | Its noise gave evidence to tasks without a signal |
 | The training error can count an outcome's events | With 400 codes the encoder separates the classes, the error fell to .001, and with it the bounds. Two of 40 configurations had a skill below -.26. The error now has a floor of 0.4 times the labels' variance |
 | The bias can be fitted on whichever sites deliver | An absent site can have most positives. The bias then keeps the unfinished head's mean error, and the site's return starts a cycle |
+| The path's scale may be negative | At 24 synthetic sites, a noisy path correlated more with the head than with the labels. Subtracting it cost `sepsis` .027 of AUROC and `mortality` .018. Why the validation subjects did not contradict that is not known |
+| A head's default scale needs the same cap at any task weight | Rare tasks at 24 sites lost .005 to .015, and once .054. Dividing the cap by the root of the weight put a random head .016 below a constant. The cap now grows by the path's scale if the weight is small. In a replay of 32 heads at 24 sites with both changes (and a weight constant of 0.05, now 0.03), none is over .004 below its unfinished score. The tuning set's mean skill falls by .001 |
+| A long tail's curvature can be clipped without its gradient | The Newton steps alternated between scales of 0.6 and 1.5, and peak creatinine lost .019 on the reporting seeds of `natural`. With the same weight on both, .002. Those seeds therefore guided this one fix. A synthetic long tail did not reproduce it |
+| Stale protection can take its targets from the model's outputs | They included the path, so the encoder was trained to add it again |
+
+## What it costs
+
+- A rare outcome with about 5 validation positives and no linear signal has no evidence, even if another task's features rank it well. A lower threshold would give a fifth of the tasks without a signal evidence (calculated).
+- A strong nonlinear signal in a small federation can end up to .1 below 0.4.3, whose rules regularized the encoder itself.
+- A default privacy budget ends before the finishing rounds. On four seeds, a strong outcome's mean risk then ends 3% too high, against 0.6% in 0.4.3. Not tried: shortening the cycle to the budget, whose remainder the coordinator does not know.
+
+[Quality](../docs/quality.md#little-data) has the results on new seeds.
 
 ## Large data
 
