@@ -109,7 +109,8 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
     # The head's own bias is better only if its last steps had subjects that these rounds lack.
     count = sum(count for site, count in sealed.member_counts[task].items() if site not in unfitted_sites)
     absence = max(1 - count / max(directive.cycle.fitted_counts[task], 1), 0) / HALF_GAIN_ABSENT_FRACTION
-    return replace(state, kept_error_fraction=absence * absence / (1 + absence * absence))
+    odds = (absence * absence) * (absence * absence)
+    return replace(state, kept_error_fraction=odds / (1 + odds))
 
 
 def _has_sums(directive: Directive, task: str) -> bool:
