@@ -20,6 +20,8 @@ HEADER = "subject_id,time,code,numeric_value"
 TIME = datetime(2024, 6, 12, 6, 20)
 ROW = f"1,{TIME},K"
 END_OF_DAY = {"hour": 23, "minute": 59, "second": 59, "microsecond": 999_999}
+LATER_TIME = datetime(2024, 6, 14, 10)
+STAY_ROLES = {"dischtime": "end_time", "age": "at_start"}
 ADMISSIONS = (
     "subject_id,time,dischtime,deathtime,insurance,discharge_location",
     "1,2024-06-11 19:40,2024-06-17 10:25,2024-06-17 11:00,Medicare,DIED",
@@ -324,3 +326,60 @@ def test_a_damaged_parquet_table_is_refused_by_name(tmp_path):
     (path := tmp_path / "events.parquet").write_bytes(content.getvalue()[:-9])
     with pytest.raises(DataError, match=r"cannot read .*events.parquet"):
         import_csv([path], tmp_path / "meds")
+
+
+@pytest.mark.parametrize(("columns", "cells", "value"), [("", "5", 5), (",status", "4,final", 4)])
+def test_a_correction_without_a_known_time_keeps_the_stored_one(
+    import_lines, read_events, columns, cells, value
+):
+    import_lines(f"{HEADER},storetime", f"{ROW},4,{LATER_TIME}")
+    import_lines(HEADER + columns, f"1,{TIME},X,{cells}", f"{ROW},{cells}")
+    assert read_events("code", "time", "numeric_value") == [("K", LATER_TIME, value), ("X", TIME, value)]
+
+
+def test_a_correction_may_have_an_earlier_end_time(import_lines, read_events):
+    for cells in ("500,2024-06-15 20:00", f"100,{LATER_TIME}", "500,2024-06-15 20:00"):
+        import_lines(f"{HEADER},endtime", f"{ROW},{cells}")
+    assert read_events("code", "time", "numeric_value") == [("K", LATER_TIME, 100)]
+
+
+def test_a_correction_of_a_wide_table_may_have_an_earlier_discharge(import_lines, read_events):
+    for cells in ("2024-06-20 10:00,60,8", f"{LATER_TIME},60,2"):
+        import_lines(
+            "subject_id,time,dischtime,age,los", f"1,{TIME},{cells}", is_wide=True, renames=STAY_ROLES
+        )
+    assert read_events("code", "time", "numeric_value") == [("age", TIME, 60), ("los", LATER_TIME, 2)]
+
+
+def test_a_wide_table_that_lacks_its_stored_end_column_raises_a_question(import_lines, read_events):
+    header = "subject_id,time,dischtime,age,cost"
+    import_lines(header, f"1,{TIME},{LATER_TIME},60,8", is_wide=True, renames=STAY_ROLES)
+    lines = ("subject_id,time,age,cost", f"2,{TIME},70,4")
+    with pytest.raises(DataError, match=r"'cost=at_start' if .* needs an end_time"):
+        import_lines(*lines, is_wide=True)
+    import_lines(*lines, is_wide=True, renames={"cost": ""})
+    assert read_events("code", "time", "numeric_value") == [
+        ("age", TIME, 60),
+        ("age", TIME, 70),
+        ("cost", LATER_TIME, 8),
+    ]
+
+
+def test_a_repeated_retraction_keeps_the_result_that_replaced_it(import_lines, read_events):
+    import_lines(f"{HEADER},status", f"{ROW},4,cancelled", f"{ROW},4.5,final")
+    import_lines(f"{HEADER},status", f"{ROW},4,cancelled")
+    assert read_events("code", "time", "numeric_value") == [("K", TIME, 4.5)]
+
+
+def test_a_cleared_retraction_flag_restores_its_result(import_lines, read_events):
+    import_lines(f"{HEADER},is_deleted", f"{ROW},4,1", f"1,{TIME},X,1,0")
+    import_lines(HEADER, f"{ROW},4")
+    assert read_events("code", "time", "numeric_value") == [("X", TIME, 1)]
+    import_lines(f"{HEADER},is_deleted", f"{ROW},4,0")
+    assert read_events("code", "time", "numeric_value") == [("K", TIME, 4), ("X", TIME, 1)]
+
+
+def test_a_repeated_file_does_not_restore_a_result_that_was_retracted_later(import_lines, read_events):
+    for cell in "010":
+        import_lines(f"{HEADER},is_deleted", f"{ROW},4,{cell}", f"1,{TIME},X,1,0")
+    assert read_events("code", "time", "numeric_value") == [("X", TIME, 1)]

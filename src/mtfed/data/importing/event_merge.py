@@ -13,10 +13,11 @@ from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.importing.result_ids import SERIES_KEY, check_result_ids, remove_superseded_rows
-from mtfed.data.rules.calendar import is_epoch
+from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
 from mtfed.data.store.facts import select_period_end, subtract_offset
 from mtfed.data.store.shards import Shard
+from mtfed.data.store.statuses import RETRACTED_STATUS
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
@@ -24,6 +25,8 @@ _TIME_COLUMNS = ["instant", "day", "period", "is_period", "is_dated"]
 _GROUP_KEY = [*SERIES_KEY, *_TIME_COLUMNS, "modifier", "quantity", "result_id", "has_known_kind"]
 _DETAILS = ("value", "text_value", "unit_key", "status", "known_time", "modifier", "result_id")
 """A new row repeats an equal stored result if it states none of these differently."""
+_SOURCE_FLAGS = ("has_end_time", "has_retraction_column")
+_KNOWN_TIME_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 _KNOWN_TIME = subtract_offset(pl.col("known_time"), pl.col("known_utc_offset_seconds"))
 _KNOWN_END_TIME = subtract_offset(
     select_period_end(pl.col("known_time"), pl.col("known_time_kind")), pl.col("known_utc_offset_seconds")
@@ -39,6 +42,7 @@ class EventMerger:
     def merge_rows(self, stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
         rows = correct_births(stored, rows, self._describer.mapping, self._history).drop("has_century")
         rows = remove_superseded_rows(rows, self._describer.rules.stated)
+        flags, rows = rows.select(_SOURCE_FLAGS).with_row_index(), rows.drop(_SOURCE_FLAGS)
         if not any(shard.rows.height for shard in stored):
             return pl.Series(dtype=pl.get_index_type()), rows
         events = self._adopt_spellings(self._describer.describe_events(stored, rows))
@@ -47,6 +51,7 @@ class EventMerger:
         events = events.with_columns(has_known_kind=pl.col("batch").fill_null(0) > MIGRATED_BATCH_NUMBER)
         events = events.with_columns(group=pl.col("index").min().over("is_new", *_GROUP_KEY))
         old, new = events.filter(is_new=False), events.filter("is_new")
+        new = new.join(flags, "index", maintain_order="left")
         links = self._link_groups(old, new)
         pairs = _pair_equal_results(old, new, links)
         old = old.with_columns(
@@ -69,7 +74,7 @@ class EventMerger:
         replaced = _select_replaced_rows(old, active, links, pairs)
         self._history.check_corrections(_list_corrections(replaced, active, links))
         added_indexes = new.filter(is_repeated=False)["index"].sort()
-        return replaced["index"], rows[added_indexes]
+        return replaced["index"], _inherit_known_times(rows, replaced, active, links)[added_indexes]
 
     def _adopt_spellings(self, events: pl.DataFrame) -> pl.DataFrame:
         """Compare a new row under the stored spelling of its code, unless both are in use at its time.
@@ -164,6 +169,7 @@ class EventMerger:
             candidates.join(stored, "group")
             .filter(
                 pl.col("stored_time") > _KNOWN_END_TIME,
+                ~pl.col("has_end_time"),  # A correction may move the end to an earlier time.
                 ~pl.col("is_excluded"),
                 ~pl.col("is_equal") | pl.col("is_retracted"),
                 ~pl.col("is_known"),
@@ -204,7 +210,8 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
         pl.coalesce(outcome, "result").alias("result"),
         pl.col("group", *_DETAILS, "number_text", "is_dated"),
     ]
-    old, new = (table.group_by(*columns, "source_index").agg("index") for table in (old, new))
+    old = old.group_by(*columns, "source_index").agg("index")
+    new = new.group_by(*columns, "source_index", "has_retraction_column").agg("index")
     new = new.rename(lambda name: f"{name}_new").join(links, "group_new")
     pairs = old.join(new, left_on=["group", "result"], right_on=["group", "result_new"], nulls_equal=True)
     is_implied = [
@@ -216,14 +223,20 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
     has_same_spelling = (pl.col("number_text") == pl.col("number_text_new")).fill_null(True) | pl.col(
         "is_dated"
     )
+    is_restored = (
+        pl.col("has_retraction_column_new")
+        & pl.col("status").eq_missing(RETRACTED_STATUS)
+        & pl.col("status_new").is_null()
+    )
     return pairs.select(
         "index",
         "index_new",
         "level",
-        is_repeat=pl.all_horizontal("have_one_time", has_same_spelling, *is_implied),
+        is_repeat=pl.all_horizontal("have_one_time", has_same_spelling, ~is_restored, *is_implied),
         is_consistent=pl.all_horizontal(
             "have_one_time",
             has_same_spelling,
+            ~is_restored,
             *((pl.col(name) == pl.col(f"{name}_new")).fill_null(True) for name in _DETAILS),
         ),
     )
@@ -235,6 +248,7 @@ def _select_replaced_rows(
     """A row without a value, such as an order, replaces no value, unless its status retracts it.
 
     A known file only completes its own results, as with a column that an earlier release did not read.
+    A repeated retraction of one value does not retract another value of its key.
     """
 
     def is_linked(level: int, condition: pl.Expr) -> pl.Expr:
@@ -244,14 +258,29 @@ def _select_replaced_rows(
         )
 
     has_value, is_excluded = pl.col("has_value"), pl.col("is_excluded")
+    is_repeated_retraction = has_value & is_excluded & pl.col("is_repeated")
     return old.filter(
         ~pl.col("is_repeated"),
-        is_linked(_SAME_KEY, (has_value | is_excluded) & ~pl.col("is_known"))
+        is_linked(_SAME_KEY, (has_value | is_excluded) & ~pl.col("is_known") & ~is_repeated_retraction)
         | (~has_value & is_linked(_SAME_KEY, pl.lit(True)))
         | (~has_value & ~is_excluded & is_linked(_SAME_DATE, has_value))
         | (~has_value & pl.col("status").is_null() & is_linked(_SAME_DATE, is_excluded))
         | _is_paired(pairs, "index"),
     )
+
+
+def _inherit_known_times(
+    rows: pl.DataFrame, replaced: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame
+) -> pl.DataFrame:
+    """Give each of `rows` without a `known_time` the latest one of the `replaced` rows of its key."""
+    stored = replaced.filter(~is_maximum_date(pl.col("known_time"))).select("group", *_KNOWN_TIME_COLUMNS)
+    latest = links.join(stored, "group").sort(_KNOWN_END_TIME).unique("group_new", keep="last")
+    inherited = new.filter(pl.col("known_time").is_null()).select("index", group_new="group")
+    inherited = inherited.join(latest, "group_new").select("index", *_KNOWN_TIME_COLUMNS)
+    if not inherited.height:
+        return rows
+    rows = pl.concat([rows, inherited.drop("index").clear()], how="diagonal_relaxed")
+    return rows.with_row_index().update(inherited, on="index").drop("index")
 
 
 def _list_corrections(replaced: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:

@@ -24,6 +24,7 @@ _VALUE, _TEXT = pl.col("value"), pl.col("text")
 _STAGED_COLUMNS = (
     *("line", "identifier", "subject_id", "name", "value", "text", "unit", "status", "modifier", "result_id"),
     *("number_0", "number_1", "is_plain", r"^(?:time|known\d+)_(?:0|1|offset|kind)$", "time_has_century"),
+    *("has_end_time", "has_retraction_column"),
 )
 
 
@@ -66,7 +67,11 @@ class EventFiles:
             self.units = self.units.with_columns(unit=self._select_unit("code", otherwise=FLAG_OR_LITERS))
 
     def iterate_events(self) -> Iterator[pl.DataFrame]:
-        """A frame also has `has_century`, which is false for a year of two digits."""
+        """A frame also has three flags for `EventMerger`, which are not stored.
+
+        `has_century` is false for a year of two digits. With `has_end_time`, `known_time` may be the row's
+        end. With `has_retraction_column`, a null `status` states that the row is not retracted.
+        """
         for file in self.files:
             order_index, number = file.times.dates.resolve_index(), file.values.select_number()
             for frame in file.iterate_frames():
@@ -81,6 +86,8 @@ class EventFiles:
                     "status",
                     "modifier",
                     "result_id",
+                    "has_end_time",
+                    "has_retraction_column",
                     *_select_known_time(frame, order_index),
                     code="name",
                     local_time=select_local_time("time", order_index),

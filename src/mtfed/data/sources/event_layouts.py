@@ -9,9 +9,9 @@ from mtfed.data.sources.cells import drop_missing, is_missing
 from mtfed.data.sources.csv.table import normalize_column_name
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import is_date_name, join_date
+from mtfed.data.store.statuses import RETRACTED_STATUS
 from mtfed.protocol.errors import DataError
 
-RETRACTED_STATUS = "retracted"
 FALSE_CELLS = ["0", "0.0", "false", "f", "no", "n", "否"]
 
 _TIME_SUFFIX = re.compile(r"(?:date|time|日期|时间)+$")
@@ -44,7 +44,7 @@ class EventLayout:
         return self.code_indexes or self._table.find_columns("numeric_value")
 
     def select_row_fields(self) -> dict[str, pl.Expr]:
-        """Return `identifier`, `time`, `result_id`, and `status_0` and so on for the status columns."""
+        """Return `identifier`, `time`, `result_id`, `has_retraction_column`, and `status_0` and so on."""
         time = self._select_role("time")
         if (index := self._table.find_column("date")) is not None:
             time = join_date(select_cell(index), time)
@@ -56,6 +56,7 @@ class EventLayout:
             "identifier": self._select_role("subject_id"),
             "time": time,
             "result_id": drop_missing(self._select_role(roles.RESULT_ID)).str.replace(r"^(\d+)\.0$", "$1"),
+            "has_retraction_column": pl.lit(bool(self._table.find_columns(roles.RETRACTED))),
         } | {f"status_{index}": status for index, status in enumerate(statuses)}
 
     def select_results(self, frame: pl.DataFrame) -> pl.DataFrame:

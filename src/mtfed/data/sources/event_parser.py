@@ -8,6 +8,7 @@ from mtfed.data.sources.dummy_dates import DummyDateCheck
 from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.questions import ColumnQuestions, format_answer
+from mtfed.data.sources.roles import lacks_end_column
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import select_local_time
 from mtfed.data.store.facts import NO_TIME, PERIOD_LENGTHS, is_birth
@@ -34,7 +35,12 @@ class EventParser:
             context.rules.stated,
         )
         self._questions = ColumnQuestions(
-            table, layout, file.times, context.label_columns, has_offsets=bool(context.options.time_unit)
+            table,
+            layout,
+            file.times,
+            context.label_columns,
+            has_offsets=bool(context.options.time_unit),
+            lacks_end_column=lacks_end_column(table.header, context.rules.columns),
         )
         self._time_columns = {
             f"known{index}": entry
@@ -138,13 +144,14 @@ class EventParser:
     def _apply_end_times(self, frame: pl.DataFrame) -> pl.DataFrame:
         """A value, such as an infused amount, is known at the end. A mere start is known at once."""
         if not self._end_prefixes:
-            return frame
+            return frame.with_columns(has_end_time=False)
         waits = ~is_missing(_VALUE) & ~pl.col("is_at_start") & ~is_birth(pl.col("name"))
         if self._layout.is_wide:
             is_open = pl.all_horizontal(pl.col(f"{prefix}_kind") == NO_TIME for prefix in self._end_prefixes)
             frame = skip_rows(self._summary, frame, waits & is_open, "no end time yet", "name")
         names = [f"{prefix}_{index}" for prefix in self._end_prefixes for index in (0, 1)]
-        return frame.with_columns(pl.when(waits).then(pl.col(names)))
+        frame = frame.with_columns(pl.when(waits).then(pl.col(names)))
+        return frame.with_columns(has_end_time=pl.any_horizontal(pl.col(names).is_not_null()))
 
     def _record_remarks(self, frame: pl.DataFrame) -> None:
         time, kind, is_birth_row = select_local_time("time", 0), pl.col("time_kind"), is_birth(pl.col("name"))

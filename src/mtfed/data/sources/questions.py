@@ -86,11 +86,14 @@ class ColumnQuestions:
         label_columns: Collection[str],
         *,
         has_offsets: bool,
+        lacks_end_column: bool,
     ) -> None:
         """`has_offsets` states that the times are numbers, such as minutes since admission.
 
         A code among the import's `label_columns` needs no question: it is tested against the labels.
+        With `lacks_end_column`, the table's columns waited for an `end_time` in an earlier import.
         """
+        self._lacks_end_column = lacks_end_column
         self._label_keys = set(map(normalize_column_name, label_columns))
         self._table, self._layout, self._times, self._has_offsets = table, layout, times, has_offsets
         self._questions: tuple[dict[int, _Question], ...] = ({}, {})
@@ -150,7 +153,11 @@ class ColumnQuestions:
         if key.endswith(("status", "状态")):
             self._check_status(frame, index)
         has_end = self._layout.end_times or roles.KNOWN_TIME in self._table.rules.stated.values()
-        if _DISCHARGE_NAME.search(key) and not has_end and key not in self._label_keys:
+        if (
+            (self._lacks_end_column or _DISCHARGE_NAME.search(key))
+            and not has_end
+            and key not in self._label_keys
+        ):
             condition = (
                 f"it is known at the row's time. If it is known later, the table needs an {roles.END_TIME}"
             )

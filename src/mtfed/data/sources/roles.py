@@ -110,6 +110,17 @@ def propose_role(key: str, taken: set[str]) -> str | None:
     return next((role for role, pattern in patterns.items() if re.fullmatch(pattern, key)), None)
 
 
+def lacks_end_column(header: Sequence[str], stored: Sequence[HeaderRules]) -> bool:
+    """Return whether `header` is a subset of one in `stored`, without a column that was its `end_time`."""
+    keys = {normalize_column_name(name) for name in header if name.strip()}
+    return any(
+        role == END_TIME and normalize_column_name(name) not in keys
+        for rules in stored
+        if keys <= set(map(normalize_column_name, rules.header))
+        for name, role in (rules.proposed | rules.stated).items()
+    )
+
+
 def merge_header_rules(
     stored: Sequence[HeaderRules], added: Sequence[HeaderRules]
 ) -> tuple[HeaderRules, ...]:

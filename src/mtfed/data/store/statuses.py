@@ -6,6 +6,9 @@ import polars as pl
 
 from mtfed.data.rules.records import StatedRules
 
+RETRACTED_STATUS = "retracted"
+"""The status of a row whose retraction column is set."""
+
 _STATUS = pl.col("status")
 _EXCLUDED_PATTERN = (
     r"\b(?:not|no show|never|undone|error|erroneous|cancell?ed|cancel|deleted?|void(?:ed)?|invalid(?:ated)?"
