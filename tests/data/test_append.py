@@ -160,7 +160,8 @@ def test_another_tools_directory_keeps_its_columns_zones_and_splits(append_rows,
     assert reader.read_splits().rows() == [(1, "held_out")]
 
 
-def test_the_next_reader_completes_a_committed_update(append_rows, directory, monkeypatch):
+@pytest.mark.parametrize("command", ["read", "import"])
+def test_the_next_command_completes_a_committed_update(append_rows, directory, monkeypatch, command):
     append_rows("1,,K,4", "1,2024-01-01,0")
     replace_path = Path.replace
 
@@ -172,9 +173,13 @@ def test_the_next_reader_completes_a_committed_update(append_rows, directory, mo
     with monkeypatch.context() as patch, pytest.raises(StorageError, match=r"injected.* is committed"):
         patch.setattr(Path, "replace", fail_on_labels)
         append_rows("2,,K,5", "2,2024-01-01,1")
-    compute_fingerprint(directory)
-    assert (read_values(directory), read_labels(directory)) == ([(1, 4), (2, 5)], [(1, 0), (2, 1)])
+    assert pl.read_parquet(directory / "labels/death")["subject_id"].to_list() == [1]
+    if command == "read":
+        compute_fingerprint(directory)
+    else:
+        append_rows("")
     assert not list(directory.glob(".*"))
+    assert (read_values(directory), read_labels(directory)) == ([(1, 4), (2, 5)], [(1, 0), (2, 1)])
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -192,6 +197,7 @@ def test_an_interrupted_import_leaves_no_staged_rows(append_rows, directory, sig
         process.wait()
     if signal_number == signal.SIGKILL:
         append_rows("")
+        assert (list(directory.glob(".*")), read_values(directory)) == ([], [(1, 4)])
         undo_batch(directory)
     assert read_files(directory) == files
 

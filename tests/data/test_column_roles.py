@@ -383,3 +383,9 @@ def test_a_repeated_file_does_not_restore_a_result_that_was_retracted_later(impo
     for cell in "010":
         import_lines(f"{HEADER},is_deleted", f"{ROW},4,{cell}", f"1,{TIME},X,1,0")
     assert read_events("code", "time", "numeric_value") == [("X", TIME, 1)]
+
+
+@pytest.mark.parametrize("cell", ["06/07/2024 10:00", "07/06/2024 10:00"])
+def test_a_time_that_is_later_in_either_date_order_raises_a_question(import_lines, cell):
+    with pytest.raises(DataError, match=f"later time '{cell}' in column 'lab_completed'"):
+        import_lines(f"{HEADER},lab_completed", f"{ROW},4,{cell}")

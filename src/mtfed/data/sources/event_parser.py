@@ -75,7 +75,7 @@ class EventParser:
     def raise_questions(self) -> None:
         """Raise `DataError` with every question that the table's cells have raised."""
         self._dummy_dates.check_dates()
-        questions = self._questions.list_questions(self._file.times.dates.resolve_index())
+        questions = self._questions.list_questions(self._file.times.dates.list_possible_indexes())
         for name, statuses in self._unknown_statuses.items():
             first, *others = sorted(statuses)
             listed = ", ".join(map(repr, [first, *others][:_MAXIMUM_LISTED_COUNT]))

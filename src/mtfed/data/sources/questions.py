@@ -101,10 +101,11 @@ class ColumnQuestions:
         self._first_cells: dict[tuple[int, str, str], dict[str, tuple[int, str]]] = {}
         """By column, role and code, the first line and spelling of each unit or specimen."""
 
-    def list_questions(self, order_index: int) -> list[str]:
+    def list_questions(self, order_indexes: Collection[int]) -> list[str]:
         """Return one question for all columns that may have the same role."""
         groups: dict[tuple[str, str], dict[str, str]] = {}
-        for index, (evidence, role, condition) in sorted(self._questions[order_index].items()):
+        questions = dict(item for index in order_indexes for item in self._questions[index].items())
+        for index, (evidence, role, condition) in sorted(questions.items()):
             groups.setdefault((role, condition), {})[self._table.header[index]] = evidence
         return [
             "; ".join(f"{evidence} in column {name!r}" for name, evidence in columns.items())

@@ -23,6 +23,10 @@ class DateOrderResolver:
         elif (name := DATE_ORDERS[readings[0] is None]) not in self._evidence:
             self._evidence[name] = f"line {line_number} has {text!r} ({name})"
 
+    def list_possible_indexes(self) -> list[int]:
+        """Return both indexes if neither an option nor an observed cell has decided the order."""
+        return [self.resolve_index()] if self._choice or self._evidence or self._ambiguous_cell else [0, 1]
+
     def resolve_index(self) -> int:
         """Return the index of the reading to prefer. A cell with a single reading keeps that one."""
         choice, evidence = self._choice, ", ".join(self._evidence.values())
