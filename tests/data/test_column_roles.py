@@ -389,3 +389,13 @@ def test_a_repeated_file_does_not_restore_a_result_that_was_retracted_later(impo
 def test_a_time_that_is_later_in_either_date_order_raises_a_question(import_lines, cell):
     with pytest.raises(DataError, match=f"later time '{cell}' in column 'lab_completed'"):
         import_lines(f"{HEADER},lab_completed", f"{ROW},4,{cell}")
+
+
+@pytest.mark.parametrize(("value", "unit"), [(5, "mg/dL"), (6, None)])
+def test_a_correction_keeps_the_omitted_specimen_and_the_unit_of_an_equal_result(
+    tmp_path, import_lines, value, unit
+):
+    import_lines(f"{HEADER},unit,specimen", f"{ROW},5,mg/dL,Urine")
+    import_lines(f"{HEADER},status", f"{ROW},{value},final")
+    stored = pl.read_parquet(tmp_path / "meds/data").select("numeric_value", "unit", "modifier", "status")
+    assert stored.rows() == [(value, unit, "Urine", "final")]

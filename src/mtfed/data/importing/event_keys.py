@@ -70,6 +70,7 @@ class EventDescriber:
             is_excluded=pl.col("status").is_in(excluded.implode()).fill_null(False),
             status=normalize_status(pl.col("status")),
             modifier=pl.col("modifier").str.to_lowercase(),
+            written_modifier="modifier",
         )
         texts = events["text_value"].drop_nulls().unique()
         numbers = {text: parse_result(text)[0] for text in texts.filter(texts.str.contains(r"\d"))}

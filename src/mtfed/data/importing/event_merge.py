@@ -74,7 +74,8 @@ class EventMerger:
         replaced = _select_replaced_rows(old, active, links, pairs)
         self._history.check_corrections(_list_corrections(replaced, active, links))
         added_indexes = new.filter(is_repeated=False)["index"].sort()
-        return replaced["index"], _inherit_known_times(rows, replaced, active, links)[added_indexes]
+        rows = _inherit_details(rows, replaced, active, links)
+        return replaced["index"], rows[added_indexes]
 
     def _adopt_spellings(self, events: pl.DataFrame) -> pl.DataFrame:
         """Compare a new row under the stored spelling of its code, unless both are in use at its time.
@@ -269,17 +270,35 @@ def _select_replaced_rows(
     )
 
 
-def _inherit_known_times(
+def _inherit_details(
     rows: pl.DataFrame, replaced: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame
 ) -> pl.DataFrame:
-    """Give each of `rows` without a `known_time` the latest one of the `replaced` rows of its key."""
-    stored = replaced.filter(~is_maximum_date(pl.col("known_time"))).select("group", *_KNOWN_TIME_COLUMNS)
-    latest = links.join(stored, "group").sort(_KNOWN_END_TIME).unique("group_new", keep="last")
-    inherited = new.filter(pl.col("known_time").is_null()).select("index", group_new="group")
-    inherited = inherited.join(latest, "group_new").select("index", *_KNOWN_TIME_COLUMNS)
-    if not inherited.height:
+    """Fill the omitted `known_time`, `modifier` and `unit` of `rows` from the `replaced` rows of their key.
+
+    The latest `known_time` is kept, an unambiguous `modifier`, and the `unit` of an equal result.
+    """
+    if not replaced.height:
         return rows
-    rows = pl.concat([rows, inherited.drop("index").clear()], how="diagonal_relaxed")
+    has_time = ~is_maximum_date(pl.col("known_time"))
+    stored = replaced.join(links.select("group", "group_new"), "group").group_by("group_new")
+    details = stored.agg(
+        pl.col(_KNOWN_TIME_COLUMNS).filter(has_time).sort_by(_KNOWN_END_TIME.filter(has_time)).last(),
+        modifier=pl.when(pl.col("modifier").n_unique() == 1).then(pl.min("written_modifier")),
+        unit=pl.when(pl.col("unit").n_unique() == 1, pl.all("is_equal")).then(pl.first("unit")),
+    )
+    omissions = new.select(
+        "index",
+        group_new="group",
+        lacks_time=pl.col("known_time").is_null(),
+        lacks_modifier=pl.col("modifier").is_null(),
+        lacks_unit=pl.col("unit").is_null() & pl.col("is_equal"),
+    )
+    inherited = omissions.join(details, "group_new").select(
+        "index",
+        pl.when("lacks_time").then(pl.col(_KNOWN_TIME_COLUMNS)),
+        pl.when("lacks_modifier").then("modifier"),
+        pl.when("lacks_unit").then("unit"),
+    )
     return rows.with_row_index().update(inherited, on="index").drop("index")
 
 
