@@ -77,7 +77,8 @@ def record_training_round(
             head_lags[task] *= 1 - head_rate
         fitted_count = fitted_counts.get(task, count)
         fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
-    offline_sites = {*cycle.offline_sites, *plan.offline_sites}
+    # A replica's restart can make a running site look offline, so one that has delivered does not count.
+    offline_sites = {*cycle.offline_sites, *set(plan.offline_sites).difference(*task_sites.values())}
     slow_sites = set(cycle.slow_sites if cycle.rate_sum else plan.members)
     return replace(
         cycle,

@@ -96,7 +96,7 @@ class Cycle(Struct, frozen=True, kw_only=True):
     head_lags: dict[Name, NonNegative] = {}
     """For each head that has missed rounds: the sum of their rates, less what later steps made up for."""
     offline_sites: tuple[Name, ...] = ()
-    """The members that were down in any of them."""
+    """The members that were down and sent no update in any one of them."""
     slow_sites: tuple[Name, ...] = ()
     """The other members that missed all of them."""
 
