@@ -5,6 +5,7 @@ import shutil
 
 import polars as pl
 
+from mtfed.coordinator.rounds.liveness import SILENCE_TIMEOUT_SECONDS
 from mtfed.protocol.site_api import ExclusionReason
 from tests.coordinator.clusters import train_until
 from tests.support.commands import invoke_successfully
@@ -35,6 +36,8 @@ async def test_a_site_withholds_inverted_labels_says_why_and_resumes_once_they_a
     await train_until(cluster, 4)
     await site.kill()
     await site.start()
+    # Until the killed process expires, the new one counts as a copy, whose registrations are ignored.
+    await asyncio.sleep(SILENCE_TIMEOUT_SECONDS)
     await train_until(cluster, 6)
     for version in range(3, 7):
         head = (await cluster.admin.get_manifest(version)).heads[TASK]
