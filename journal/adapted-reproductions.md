@@ -1,6 +1,10 @@
 # Reproduction scripts that no longer fitted the fixed programs
 
-The independent tests of 0.3.1 left scripts for 132 cases, each with a control that leaves its trigger out. Twelve cases read a format that a fix changed,
+The independent tests of 0.3.1 left scripts for 132 cases, each with a control that leaves its trigger out.
+
+## Release 0.4
+
+Twelve cases read a format that a fix changed,
 or waited for something that a fix prevents. They run as adapted copies. Someone who wrote neither the fixes nor the copies read each one,
 and ran six of the scripts against 0.3.1, where all 8 of their cases showed their bug.
 
@@ -17,3 +21,22 @@ and ran six of the scripts against 0.3.1, where all 8 of their cases showed thei
 | The helper of the masked cases | It returns no samples | No caller uses them | No |
 
 All 132 controls hold on 0.4.2. Four needed a further change: two printed an R² that is now rightly absent, and two scored a custom encoder without `--permit-encoder`.
+
+## After the rewrite for 0.5
+
+Someone who wrote none of the code ran the scripts once against commit 4a5cab63, "Measure later cycles against a new federation", on an overloaded machine.
+Of the 132 cases, 91 were started. **86 hold unchanged, 3 no longer fit, and none shows its bug.** Two were stopped without a verdict, for lack of time. The 29 cases about data, the 12 above and
+the controls were not run.
+
+| Case | Why it no longer fits | Adapted copy | Test that covers the bug |
+|---|---|---|---|
+| A correct site is suspended among sites with a budget | A log line reads `learning_state.expected_rms`, and that state is now an opaque dictionary | Holds without the line | `masking/test_correct_sites.py` covers correct sites, though not this return among budgets |
+| A rare head stays frozen | It starts up to 8 federations to find a poor version 4. None was poor, and it exceeded this run's timeout of 700 s | Holds with one attempt. At version 40 the head is rightly stale, and its challenger still trains | `learning/test_outages.py`, `test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it` |
+| More than 4,096 sites are invited | The limit is now 8,000 | None | `coordinator/test_limits.py`, `test_an_invitation_beyond_the_largest_number_of_sites_is_refused` |
+
+Four reproductions of faults of 0.4.3 pass unchanged. Inverted labels at one site leave the rare task's test AUROC at .807. Corrected labels start a cycle,
+which takes it from .792 to .803. A second enrollment leaves an added task's quorum at 5. The 9 tests of assumptions about etcd pass.
+
+A review of the changed tests found one that no longer reached its subject: the test of a migration during the first cycle started no migration cycle.
+With a real migration at version 6, a weak task's skill was -.003 before it, then -.029, -.004 and .003, and .011 at the cycle's end (one seed).
+Release 0.4.3 had .017 before it, and at least .015 afterwards. The test now migrates, but checks only the cycle's end, and docs/validation.md lists the drop as a limit.
