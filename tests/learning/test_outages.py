@@ -1,7 +1,9 @@
 """Three of a rare task's seven sites miss a part of a cycle."""
 
 import pytest
+from msgspec.structs import replace
 
+from mtfed.admin import invariants
 from mtfed.learning.state import read_state
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
@@ -37,6 +39,22 @@ def test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it
     finish_cycle(federation)
     assert federation.manifest.heads["rare"].state == "converged"
     assert compute_skill(federation, "rare", create_rows(5000, LABELS, seed=1000)) > 0.09
+
+
+def test_the_audit_reports_an_outdated_head_that_a_validation_round_marks_fresh(tmp_path):
+    datasets = [create_rows(200, LABELS if seed < 7 else COMMON_LABELS, seed=seed) for seed in range(9)]
+    federation = create_federation(tmp_path, dict.fromkeys(LABELS, BINARY), datasets)
+    for _ in range(5):
+        federation.run_round()
+    finish_cycle(federation, absent_sites=CRASHED_SITES)
+    manifest = federation.run_round()
+    head = manifest.heads["rare"]
+    assert head.is_outdated and not list(invariants._check_quorums(manifest))
+
+    weights = dict.fromkeys(head.withheld_sites, 1 / 7)
+    forged_head = replace(head, is_stale=False, withheld_sites=(), site_weights=weights)
+    violations = invariants._check_quorums(replace(manifest, heads=manifest.heads | {"rare": forged_head}))
+    assert list(violations) == ["head rare is fresh with 7 updates and a quorum of 5"]
 
 
 def test_a_head_does_not_follow_the_small_sites_while_a_site_far_above_the_cap_is_absent(tmp_path):

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 
 from mtfed import codec
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import VerificationError
@@ -94,7 +95,8 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
             yield f"the masks of head {task} were released with {len(sites)} updates, below its quorum"
         is_withheld = bool(head.is_below_minimum) and not is_released
         is_outdated = bool(head.is_outdated) and manifest.step_hash == codec.UNCHANGED_STEP_HASH
-        is_outdated &= head.is_stale or bool(head.is_converged)  # Otherwise a challenger has the updates.
+        # Until a cycle has ended, the updates of an outdated head can be those of a challenger.
+        is_outdated = is_outdated and (head.is_stale or bool(head.is_converged) or _has_cycle_ended(manifest))
         if head.is_stale != (len(sites) < head.quorum or is_withheld or is_outdated):
             state = "stale" if head.is_stale else "fresh"
             yield f"head {task} is {state} with {len(sites)} updates and a quorum of {head.quorum}"
@@ -105,6 +107,11 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
             yield f"head {task} is {head.state} with changed_version {head.changed_version}"
         if head.is_converged and manifest.step_hash != codec.UNCHANGED_STEP_HASH:
             yield f"head {task} is {head.state}, which contradicts the step {manifest.step_hash}"
+
+
+def _has_cycle_ended(manifest: Manifest) -> bool:
+    cycle = read_state(manifest).cycle
+    return cycle is None or cycle.has_ended
 
 
 def list_unchanged_tasks(manifest: Manifest) -> tuple[str, ...]:
