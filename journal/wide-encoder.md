@@ -74,4 +74,4 @@ A row costs 79 MFLOP forward and 143 backward, with recomputation. A pass takes 
   weights. The calculated gain is 0.05 s on a quiet machine, and up to 0.3 s on one whose memory is saturated.
 - Not built: intercepting `linear` with a `TorchFunctionMode`. Activation checkpointing would recompute outside the mode.
 - The wide block's matrices had no preconditioner in these runs. [additive-code](additive-code.md#the-gain-at-full-size) adds it.
-- Not run: a GPU, because none could be started (nor at two attempts on 2027-01-09, so `tests/model/test_cuda.py` has only run with both of its devices set to the CPU); an Intel CPU; and a CPU that really lacks AVX-512 BF16.
+- Not run: a GPU, because none could be started (nor at two attempts on 2027-01-09, so `tests/model/test_cuda.py` has only run for "small", with both of its devices set to the CPU); an Intel CPU; and a CPU that really lacks AVX-512 BF16.
