@@ -142,16 +142,15 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part,
 
 
 @pytest.mark.parametrize(("site_count", "faulty_id"), [(60, "site-59"), (60, "site-30"), (5, "site-0")])
-def test_scaled_residues_of_a_site_of_any_weight_are_never_applied(site_count, faulty_id, tmp_path):
+def test_scaled_residues_of_a_site_of_any_weight_are_never_committed(site_count, faulty_id, tmp_path):
     """Those of the smallest site hardly change the sum, and those of the largest are uniform."""
     federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(site_count))
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
     for _ in range(2):
         federation.run_round()
     context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
-    is_committed, named_sites = run_faulty_round(federation, faulty_id, context=context)
-    assert not named_sites and (not is_committed or federation.manifest.is_encoder_sum_wrapped)
-    assert run_faulty_round(federation, faulty_id, context=context) == (False, {faulty_id})
+    outcomes = [run_faulty_round(federation, faulty_id, context=context) for _ in range(2)]
+    assert outcomes == [(False, set()), (False, {faulty_id})]
     assert len(federation.run_round().updates) == site_count - 1
 
 
