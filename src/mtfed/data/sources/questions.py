@@ -19,6 +19,7 @@ from mtfed.data.sources.time_columns import TimeParser, has_date, select_instant
 from mtfed.data.store.facts import INSTANT, OFFSET, is_birth, select_period_end
 
 _HARMLESS_TIME_NAME = re.compile(
+    r"^predictiontime$|"  # That of a label, in a file that has both the events and the labels.
     r"^(?:date|time)?(?:export|extract(?!ion)|load|etl|snapshot|refresh|import|导出|抽取)"
     r"|schedul|planned|expected|due(?:date|time)|expir(?:y|ation|es)|计划|(?<!val)id$"
 )
