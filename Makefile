@@ -17,7 +17,7 @@ demo: setup
 test: setup
 	$(if $(CHROMIUM),,@echo "No chromium on PATH or at MTFED_CHROMIUM: the dashboard's browser tests do not run.")
 	$(if $(FIREFOX),,@echo "No firefox on PATH or at MTFED_FIREFOX: the dashboard's Firefox tests do not run.")
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=10 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
 
 coverage: override PYTEST_OPTIONS += --cov --cov-report=term --cov-report=html
 coverage: test
