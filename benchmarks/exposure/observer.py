@@ -17,6 +17,7 @@ from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
 from mtfed.codec import compute_training_encoder, get_training_head
 from mtfed.learning.linear_path import FOLD_COUNT
+from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.linear_path import filter_features
@@ -197,7 +198,7 @@ class Observer:
         task, directive = self._task, record.directives[self._task]
         if "path_gradient" not in directive.extra_fields.get(task, {}):
             return
-        inputs = filter_features(torch.from_numpy(self._features))
+        inputs = filter_features(Batch.from_dense(torch.from_numpy(self._features)))
         terms = (
             compute_path_terms(
                 directive.path_states[task],

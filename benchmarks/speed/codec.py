@@ -17,7 +17,7 @@ from mtfed.cli.output import print_table
 from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.model.encoders.encoder import Encoder
-from mtfed.protocol.definition import Layout, Subspace
+from mtfed.protocol.definition import FeatureSpec, Layout, Subspace
 from mtfed.updates.codes import STEP_BITS, UPDATE_SIZE
 
 SIGN_SEED = codec.derive_sign_seed(0, 1, "uplink")
@@ -62,7 +62,8 @@ def measure_size(layout: Layout, update_size: int) -> list[str]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--encoder", default="40m")
-    encoder_layout = Encoder(parser.parse_args().encoder, CODE_COUNT).layout
+    features = [FeatureSpec(code=str(index), mean=0, std=1) for index in range(CODE_COUNT)]
+    encoder_layout = Encoder(parser.parse_args().encoder, features).layout
     codec.compile_kernels()
     print_table(
         ["Update MB", "Step MB", "Encode update", "Add", "Decode sum", "Encode step", "Apply and hash"],

@@ -39,6 +39,7 @@ from tests.formats.sample import (
     train_sites,
     update_site_configuration,
 )
+from tests.model.training_setup import create_schema
 from tests.site.federation import list_installations
 
 BUILTIN_ENCODER_SAMPLES = {
@@ -182,7 +183,7 @@ def test_a_federation_file_is_read(sample):
 
 @pytest.mark.parametrize("name", BUILTIN_ENCODERS)
 def test_a_version_1_builtin_encoder_gives_stored_weights_the_same_meaning(name):
-    encoder = Encoder(name, 3, definition_version=1)
+    encoder = Encoder(name, create_schema(3), definition_version=1)
     model = create_initial_model(encoder.layout, 0)
     model.heads["task"] = np.cos(np.arange(encoder.layout.head_size, dtype=np.float32))
     features = np.sin(np.arange(3 * 3 * CHANNEL_COUNT, dtype=np.float32)).reshape(3, 3, CHANNEL_COUNT)

@@ -296,7 +296,8 @@ def test_a_masked_round_trains_on_the_positives_that_the_site_states(tmp_path):
     )
 
     def record_positives(module, inputs):
-        rows = inputs[0][inputs[0][:, 3, 0] == 1]
+        rows = inputs[0].to_dense()
+        rows = rows[rows[:, 3, 0] == 1]
         positives[module.training].update(rows[:, 0, 0].tolist())
 
     trainer._encoder.module.register_forward_pre_hook(record_positives)

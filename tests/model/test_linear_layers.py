@@ -9,6 +9,7 @@ from mtfed.model.definition import create_initial_snapshot
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.definition import Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
+from tests.model.training_setup import create_schema
 
 SHAPES = {"expansion.weight": (131, 100), "projection.weight": (512, 128)}
 
@@ -55,7 +56,7 @@ class EmptyInput(Plain):
 @pytest.mark.parametrize("shapes", [SHAPES, {}])
 @pytest.mark.parametrize("factory", [Plain, Tied, Checkpointed, Mapped, Autocast, EmptyInput])
 def test_the_fast_pass_gives_the_same_coefficients(factory, shapes):
-    encoder = Encoder(f"{__name__}:{factory.__name__}", CODE_COUNT)
+    encoder = Encoder(f"{__name__}:{factory.__name__}", create_schema(CODE_COUNT))
     values, subspace = create_initial_snapshot(encoder).encoder, Subspace(seed=b"seed", shapes=shapes)
     with encoder.use_fast_kernels():
         actual = train_encoder(encoder, values, subspace)
@@ -63,7 +64,7 @@ def test_the_fast_pass_gives_the_same_coefficients(factory, shapes):
 
 
 def test_a_hashed_layer_has_no_full_gradient_within_the_block():
-    encoder = Encoder(f"{__name__}:Plain", CODE_COUNT)
+    encoder = Encoder(f"{__name__}:Plain", create_schema(CODE_COUNT))
     with encoder.bind_subspace(create_initial_snapshot(encoder).encoder, Subspace(shapes=SHAPES)):
         with encoder.use_fast_kernels():
             encoder.embed(create_features(3)).sum().backward()

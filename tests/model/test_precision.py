@@ -9,10 +9,11 @@ from pathlib import Path
 def test_a_bfloat16_encoder_computes_in_float32_on_a_cpu_without_bfloat16():
     program = """
 import torch
+from tests.model.training_setup import create_schema
 from mtfed.model.encoders.encoder import Encoder
 
 for name in ("Bfloat16", "Bfloat16Lstm"):
-    encoder = Encoder(f"tests.model.encoders:{name}", 4)
+    encoder = Encoder(f"tests.model.encoders:{name}", create_schema(4))
     outputs = encoder.embed(torch.randn(3, 4, 14))
     outputs.sum().backward()
     assert not torch.equal(outputs, outputs.bfloat16().float()), name

@@ -12,6 +12,7 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.gated_block import has_kernel
 from mtfed.protocol.definition import Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
+from tests.model.training_setup import create_schema
 
 GATE_COUNT = 3 * 1024
 TOLERANCES = {"float32": 1e-4, "bfloat16": 1e-2}
@@ -36,7 +37,7 @@ def precision(request):
 @pytest.fixture
 def encoder(monkeypatch):
     monkeypatch.setitem(BUILTIN_FACTORIES, ("40m", 3), functools.partial(WideEncoder, gate_count=GATE_COUNT))
-    return Encoder("40m", CODE_COUNT)
+    return Encoder("40m", create_schema(CODE_COUNT))
 
 
 @pytest.fixture(params=[1, 2])

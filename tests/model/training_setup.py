@@ -31,10 +31,14 @@ TASKS = {
 }
 
 
+def create_schema(code_count=CODE_COUNT):
+    return [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(code_count)]
+
+
 def define_federation(directory, encoder="small", *, initial_weights=None, seed=0):
     """Return the definition and version 0. A capitalized `encoder` names a class of `encoders`."""
     path = directory / "features.csv"
-    write_features(path, [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(CODE_COUNT)])
+    write_features(path, create_schema())
     configuration = FederationConfiguration(
         name="test",
         features=path,

@@ -44,7 +44,7 @@ def create_definition(
     for tensor_name, earlier_version in _EARLIER_TENSOR_NAMES.items():
         if name in BUILTIN_ENCODERS and any(key.endswith(tensor_name) for key in weights):
             format_version = earlier_version
-    encoder = Encoder(name, len(features), seed=configuration.seed, definition_version=format_version)
+    encoder = Encoder(name, features, seed=configuration.seed, definition_version=format_version)
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:
         _load_weights(encoder, weights, weights_path)

@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Protocol
 
 import numpy as np
 import torch
@@ -11,6 +10,8 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head, split_head
 from mtfed.data.dataset import Dataset
+from mtfed.data.features.sparse_rows import RowFeatures
+from mtfed.model.encoders.batches import Batch, gather_features
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.protocol.definition import Definition, Layout
@@ -21,14 +22,6 @@ from mtfed.tasks import create_task_type
 
 INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000
-
-
-class RowFeatures(Protocol):
-    """A dataset's features, or a view of them."""
-
-    def __len__(self) -> int: ...
-
-    def __getitem__(self, rows: NDArray[np.intp], /) -> NDArray[np.float32]: ...
 
 
 def evaluate_model(
@@ -79,7 +72,7 @@ def compute_outputs(
     outputs = np.zeros((len(rows), len(heads)), dtype=np.float32)
     for batch in iterate_batches(encoder, model, features, rows):
         start, stop = stop, stop + len(batch)
-        if path_indexes:  # A custom encoder can write to its input, so it comes last.
+        if path_indexes:
             outputs[start:stop, first_columns[path_indexes]] = compute_path_outputs(
                 filter_features(batch).cpu(), paths
             )
@@ -101,7 +94,7 @@ def iterate_embeddings(
 
 def iterate_batches(
     encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
-) -> Iterator[torch.Tensor]:
+) -> Iterator[Batch]:
     """Yield the features of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind_parameters` does not write.
     with (
@@ -116,10 +109,6 @@ def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vect
     """Return a copy of the heads as `[output_count, head_size]`. See `split_head`."""
     heads = [np.atleast_2d(get_head(layout, model, name)) for name in task_names]
     return np.concatenate([np.empty((0, layout.head_size)), *heads], dtype=np.float32)
-
-
-def gather_features(features: RowFeatures, rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
-    return torch.from_numpy(features[rows]).to(device, torch.float32)
 
 
 @contextlib.contextmanager

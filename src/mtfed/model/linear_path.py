@@ -5,13 +5,14 @@ from torch import Tensor
 
 from mtfed.codec.linear_paths import BIAS_INDEX, LIMIT_INDEX, WEIGHT_INDEXES
 from mtfed.model.encoders.architectures import FIXED_FILTERS, create_filter_matrix
+from mtfed.model.encoders.batches import Batch
 
 _FILTER_MATRIX = create_filter_matrix(FIXED_FILTERS)
 
 
-def filter_features(features: Tensor) -> Tensor:
+def filter_features(batch: Batch) -> Tensor:
     """Return `[row_count, code_count * FILTER_COUNT]`: the built-in encoders' fixed filters of each code."""
-    return (features @ _FILTER_MATRIX.to(features.device)).flatten(1)
+    return batch.scatter_entries(batch.channels @ _FILTER_MATRIX.to(batch.channels.device)).flatten(1)
 
 
 def compute_path_outputs(inputs: Tensor, rows: Tensor) -> Tensor:

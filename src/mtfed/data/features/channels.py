@@ -16,6 +16,7 @@ from mtfed.data.features import (
     AGE_STD_YEARS,
     BIN_COUNT,
     BIN_EDGE_HOURS,
+    CHANNEL_COUNT,
     LAST,
     LOG_COUNT,
     MAXIMUM,
@@ -64,7 +65,7 @@ class EventArrays(NamedTuple):
 
 
 def compile_channel_kernel() -> None:
-    """Compile `fill_channels`, so that the processes that are forked afterwards share its code."""
+    """Compile `compute_entries`, so that the processes that are forked afterwards share its code."""
     data_types = (
         "i8",
         "i8",
@@ -79,7 +80,7 @@ def compile_channel_kernel() -> None:
         "?",
     )  # The fields of `EventArrays`.
     events = EventArrays(*(np.frombuffer(b"", data_type) for data_type in data_types))
-    fill_channels(events, np.empty(0, np.int64), np.empty(0, np.int64), np.empty((0, 0, 0), np.float32))
+    compute_entries(events, np.empty(0, np.int64), np.empty(0, np.int64))
 
 
 @compile_kernel
@@ -109,19 +110,20 @@ def compute_checkpoints(
 
 
 @compile_kernel
-def fill_channels(
-    events: EventArrays,
-    subject_ids: NDArray[np.int64],
-    row_times: NDArray[np.int64],
-    output: NDArray[np.float32],
-) -> None:
-    """Write the channels of each row to `output`, which must hold zeros."""
+def compute_entries(
+    events: EventArrays, subject_ids: NDArray[np.int64], row_times: NDArray[np.int64]
+) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float32]]:
+    """Return the `offsets`, `codes` and `channels` of `SparseRows`."""
     times, values, checkpoints = events.times, events.values, events.checkpoints
+    series_ranges = np.zeros((len(subject_ids), 2), np.int64)
+    for row, subject in enumerate(np.searchsorted(events.subject_ids, subject_ids)):
+        if subject < len(events.subject_ids) and events.subject_ids[subject] == subject_ids[row]:
+            series_ranges[row] = events.series_starts[subject], events.series_stops[subject]
+    capacity = (series_ranges[:, 1] - series_ranges[:, 0]).sum()
+    offsets, codes = np.zeros(len(subject_ids) + 1, np.int64), np.empty(capacity, np.int32)
+    output, entry = np.zeros((capacity, CHANNEL_COUNT), np.float32), 0
     for row in range(len(subject_ids)):
-        subject = np.searchsorted(events.subject_ids, subject_ids[row])
-        if subject == len(events.subject_ids) or events.subject_ids[subject] != subject_ids[row]:
-            continue
-        for series in range(events.series_starts[subject], events.series_stops[subject]):
+        for series in range(series_ranges[row, 0], series_ranges[row, 1]):
             start, stop = events.event_offsets[series], events.event_offsets[series + 1]
             if times[start] > row_times[row]:
                 continue
@@ -154,19 +156,23 @@ def fill_channels(
                     totals = _add_value(totals, (values[cursor] - mean) / std)
                     cursor += 1
                 channel = SUMMARY_CHANNEL_COUNT + bin_index
-                output[row, code, channel + BIN_COUNT] = 1.0
+                output[entry, channel + BIN_COUNT] = 1.0
                 if totals[0] > previous_totals[0]:
-                    output[row, code, channel] = (totals[1] - previous_totals[1]) / (
+                    output[entry, channel] = (totals[1] - previous_totals[1]) / (
                         totals[0] - previous_totals[0]
                     )
             is_static = times[cursor - 1] == STATIC_TIME
             age = 0 if is_static else row_times[row] - times[cursor - 1]
-            output[row, code, LOG_COUNT] = math.log1p(cursor - start) / 2
-            output[row, code, RECENCY] = 1 / (1 + math.log1p(age / _MICROSECONDS_PER_HOUR) / 4)
+            output[entry, LOG_COUNT] = math.log1p(cursor - start) / 2
+            output[entry, RECENCY] = 1 / (1 + math.log1p(age / _MICROSECONDS_PER_HOUR) / 4)
             value_count, value_sum, last, minimum, maximum = totals
             if value_count > 0:
-                output[row, code, LAST], output[row, code, MEAN] = last, value_sum / value_count
-                output[row, code, MINIMUM], output[row, code, MAXIMUM] = minimum, maximum
+                output[entry, LAST], output[entry, MEAN] = last, value_sum / value_count
+                output[entry, MINIMUM], output[entry, MAXIMUM] = minimum, maximum
             elif events.is_birth[code] and not is_static:
                 years = age / _MICROSECONDS_PER_YEAR
-                output[row, code, : MEAN + 1] = min((years - AGE_MEAN_YEARS) / AGE_STD_YEARS, VALUE_LIMIT)
+                output[entry, : MEAN + 1] = min((years - AGE_MEAN_YEARS) / AGE_STD_YEARS, VALUE_LIMIT)
+            codes[entry] = code
+            entry += 1
+        offsets[row + 1] = entry
+    return offsets, codes[:entry], output[:entry]

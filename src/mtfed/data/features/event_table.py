@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from mtfed.data.features import CHANNEL_COUNT
-from mtfed.data.features.channels import EventArrays, fill_channels
+from mtfed.data.features.channels import EventArrays, compute_entries
+from mtfed.data.features.sparse_rows import SparseRows
 from mtfed.protocol.errors import DataError
 
 Rows = slice | NDArray[np.integer] | NDArray[np.bool_]
@@ -25,20 +26,20 @@ class EventTable:
     memory_maps: tuple[mmap.mmap, ...] = ()
     """The read-only file mappings that hold some or all of `arrays`."""
 
-    def compute_channels(
-        self, subject_ids: NDArray[np.int64], times: NDArray[np.int64]
-    ) -> NDArray[np.float32]:
+    def compute_rows(self, subject_ids: NDArray[np.int64], times: NDArray[np.int64]) -> SparseRows:
         if any(memory_map.size() < len(memory_map) for memory_map in self.memory_maps):
             raise DataError("the feature cache was truncated while in use; restart the site to rebuild it")
-        output = np.zeros((len(subject_ids), len(self.arrays.means), CHANNEL_COUNT), np.float32)
-        if sum(map(len, self.memory_maps)) <= RESIDENT_SIZE_LIMIT:
-            fill_channels(self.arrays, subject_ids, times, output)
-            return output
-        for start in range(0, len(output), _BLOCK_ROW_COUNT):
+        code_count = len(self.arrays.means)
+        if not len(times) or sum(map(len, self.memory_maps)) <= RESIDENT_SIZE_LIMIT:
+            return SparseRows(code_count, *compute_entries(self.arrays, subject_ids, times))
+        parts = []
+        for start in range(0, len(times), _BLOCK_ROW_COUNT):
             block = slice(start, start + _BLOCK_ROW_COUNT)
-            fill_channels(self.arrays, subject_ids[block], times[block], output[block])
+            parts.append(
+                SparseRows(code_count, *compute_entries(self.arrays, subject_ids[block], times[block]))
+            )
             self._release_pages()
-        return output
+        return SparseRows.concatenate(parts)
 
     def iterate_bytes(self, array: NDArray[np.generic]) -> Iterator[memoryview]:
         """Yield the bytes of `array` in blocks, without keeping the mapped ones resident."""
@@ -74,10 +75,12 @@ class EventFeatures:
     def __len__(self) -> int:
         return len(self.subject_ids)
 
-    def __getitem__(self, rows: Rows | int) -> NDArray[np.float32]:
+    def gather_rows(self, rows: Rows | int) -> SparseRows:
         subject_ids, times = np.array(self.subject_ids[rows]), np.array(self.prediction_times[rows])
-        channels = self.table.compute_channels(subject_ids.ravel(), times.ravel().view(np.int64))
-        return channels.reshape(subject_ids.shape + channels.shape[1:])
+        return self.table.compute_rows(subject_ids.ravel(), times.ravel().view(np.int64))
+
+    def __getitem__(self, rows: Rows | int) -> NDArray[np.float32]:
+        return self.gather_rows(rows).to_dense().reshape(np.shape(self.subject_ids[rows]) + self.shape[1:])
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[np.float32]:
         return self[:]

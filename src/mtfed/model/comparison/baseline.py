@@ -16,8 +16,9 @@ from mtfed.codec import Model, Vector, create_initial_model, split_head
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.model.definition import create_initial_snapshot
 from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.batches import gather_features
 from mtfed.model.encoders.encoder import load_encoder, seed_generators
-from mtfed.model.evaluation import compute_outputs, gather_features, limit_threads
+from mtfed.model.evaluation import compute_outputs, limit_threads
 from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.losses import create_task_loss
 from mtfed.protocol.definition import Definition

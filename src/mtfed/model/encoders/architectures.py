@@ -9,10 +9,12 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
+from mtfed.model.encoders.batches import Batch
+from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.gated_block import GatedBlock, has_kernel
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE, run_block
 from mtfed.model.encoders.trained_tensors import RowAdapter
-from mtfed.protocol.definition import TensorSpec
+from mtfed.protocol.definition import FeatureSpec, TensorSpec
 
 EMBEDDING_SIZE = OUTPUT_SIZE
 
@@ -78,8 +80,6 @@ class EncoderControls:
     has no weight decay, so a gain makes an ordinary network overfit. See journal/additive-code.md."""
 
     dropout_rate = 0.0
-    frozen_codes: Tensor | None = None
-    """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
     allows_bfloat16 = False
     adapters: tuple[RowAdapter, ...] = ()
 
@@ -100,9 +100,17 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     code_axes: Mapping[str, object] = {}
 
     def __init__(
-        self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf
+        self,
+        features: Sequence[FeatureSpec],
+        *,
+        width: int,
+        filters: _Filters,
+        active_code_count: float = math.inf,
+        row_counts: Sequence[int] = (),
     ) -> None:
+        """`row_counts` are those of `CodeRows`. By default, each code has a row for each filter."""
         super().__init__()
+        self.code_rows = CodeRows(row_counts or [len(filters)] * len(features))
         self.specs: dict[str, TensorSpec] = {}
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""
@@ -116,31 +124,32 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         self.filter_projection = add_filter(
             "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
         )
-        gain = math.sqrt(max(code_count / active_code_count, 1))
-        self.input_weight = self._add_matrix("input_weight", code_count * len(filters), width, gain=gain)
+        gain = math.sqrt(max(self.code_rows.primary_count / active_code_count, 1))
+        self.input_weight = self._add_matrix("input_weight", self.code_rows.row_count, width, gain=gain)
         self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
 
-    def _embed_codes(self, features: Tensor) -> Tensor:
-        inputs = self.filter_codes(features)
-        bias: Tensor = self.input_bias
-        if self.frozen_codes is not None:
-            frozen = (
-                inputs.detach().view(*self.frozen_codes.shape, -1) * self.frozen_codes[..., None]
-            ).flatten(1)
-            inputs, bias = inputs - frozen, torch.addmm(bias, frozen, self.input_weight.detach())
-        return torch.addmm(bias, inputs, self.input_weight)
-
-    def filter_codes(self, features: Tensor) -> Tensor:
-        """Return the inputs of the input layer. Only the codes that have events pass through the filter."""
-        all_channels = features.reshape(-1, CHANNEL_COUNT)
-        indexes = all_channels[:, LOG_COUNT].nonzero()[:, 0]
-        channels = all_channels.index_select(0, indexes)
-        linear = channels @ (self.filter_weight + self._fixed_filter.to(features.device))
-        filtered = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
+    def _embed_codes(self, batch: Batch) -> Tensor:
+        primary = self.code_rows.select_primary(batch)
+        values = self.filter_entries(primary)
         if self.training and self.dropout_rate:
-            filtered = filtered * torch.rand_like(filtered).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
-        inputs = filtered.new_zeros(len(all_channels), filtered.shape[1]).index_copy_(0, indexes, filtered)
-        return inputs.view(len(features), -1)
+            values = values * torch.rand_like(values).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
+        bias: Tensor = self.input_bias
+        if primary.is_frozen is not None:
+            frozen = values.detach() * primary.is_frozen[:, None]
+            frozen_inputs = self.code_rows.scatter_values(primary, frozen)
+            values, bias = values - frozen, torch.addmm(bias, frozen_inputs, self.input_weight.detach())
+        return torch.addmm(bias, self.code_rows.scatter_values(primary, values), self.input_weight)
+
+    def compute_layer_inputs(self, batch: Batch) -> Tensor:
+        """Return what multiplies `input_weight`, without dropout."""
+        primary = self.code_rows.select_primary(batch)
+        return self.code_rows.scatter_values(primary, self.filter_entries(primary))
+
+    def filter_entries(self, primary: Batch) -> Tensor:
+        """Return `[entry_count, value_count]`: the values that multiply the rows of each entry's code."""
+        channels = primary.channels
+        linear = channels @ (self.filter_weight + self._fixed_filter.to(channels.device))
+        return torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
 
     def _add_matrix(
         self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
@@ -171,9 +180,9 @@ class BuiltinEncoder(nn.Module, EncoderControls):
 class SmallEncoder(BuiltinEncoder):
     """One residual block of gated units, which form products of features from the first round."""
 
-    def __init__(self, code_count: int, *, active_code_count: float = math.inf) -> None:
+    def __init__(self, features: Sequence[FeatureSpec], *, active_code_count: float = math.inf) -> None:
         super().__init__(
-            code_count, width=EMBEDDING_SIZE, filters=FIXED_FILTERS, active_code_count=active_code_count
+            features, width=EMBEDDING_SIZE, filters=FIXED_FILTERS, active_code_count=active_code_count
         )
         self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
         self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
@@ -181,8 +190,8 @@ class SmallEncoder(BuiltinEncoder):
             "gated_projection", _GATE_COUNT, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
         )
 
-    def forward(self, features: Tensor) -> Tensor:
-        hidden = self._embed_codes(features)
+    def forward(self, batch: Batch) -> Tensor:
+        hidden = self._embed_codes(batch)
         gates, values = (hidden @ self.gated_expansion).chunk(2, dim=1)
         # The gate is tanh. On some CPUs, `Tensor.tanh` takes six times as long as this form.
         return torch.addmm(
@@ -202,9 +211,9 @@ class WideEncoder(BuiltinEncoder):
 
     adapted_names = ("gated_expansion", "gated_projection")
 
-    def __init__(self, code_count: int, *, gate_count: int = _WIDE_GATE_COUNT) -> None:
+    def __init__(self, features: Sequence[FeatureSpec], *, gate_count: int = _WIDE_GATE_COUNT) -> None:
         super().__init__(
-            code_count, width=_WIDE_WIDTH, filters=FIXED_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
+            features, width=_WIDE_WIDTH, filters=FIXED_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
         )
         self.gated_expansion = self._add_tensor(
             "gated_expansion",
@@ -226,8 +235,8 @@ class WideEncoder(BuiltinEncoder):
         if has_kernel(device):
             run_block(0, 0, *[torch.empty(0).numpy()] * 11)
 
-    def forward(self, features: Tensor) -> Tensor:
-        hidden = self._embed_codes(features)
+    def forward(self, batch: Batch) -> Tensor:
+        hidden = self._embed_codes(batch)
         biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, CHUNK_GATE_COUNT, device=hidden.device)
         output = hidden.view(len(hidden), -1, EMBEDDING_SIZE).mean(1)
         if self.adapters or not torch.is_grad_enabled():
@@ -250,8 +259,8 @@ class WideEncoder(BuiltinEncoder):
 class Version2LargeEncoder(SmallEncoder):
     """The "40m" of definition version 2: `SmallEncoder`, and then a slowly trained residual branch."""
 
-    def __init__(self, code_count: int) -> None:
-        super().__init__(code_count)
+    def __init__(self, features: Sequence[FeatureSpec]) -> None:
+        super().__init__(features)
         add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
         self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
         self._blocks = [
@@ -265,8 +274,8 @@ class Version2LargeEncoder(SmallEncoder):
             "branch_output", _BRANCH_WIDTH, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1
         )
 
-    def forward(self, features: Tensor) -> Tensor:
-        hidden = super().forward(features)
+    def forward(self, batch: Batch) -> Tensor:
+        hidden = super().forward(batch)
         return torch.addmm(
             hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
         )
@@ -275,8 +284,10 @@ class Version2LargeEncoder(SmallEncoder):
 class Version1Encoder(BuiltinEncoder):
     """The residual MLP of the federations whose definition has format version 1."""
 
-    def __init__(self, code_count: int, *, width: int, hidden_width: int, block_count: int) -> None:
-        super().__init__(code_count, width=width, filters=_VERSION_1_FILTERS)
+    def __init__(
+        self, features: Sequence[FeatureSpec], *, width: int, hidden_width: int, block_count: int
+    ) -> None:
+        super().__init__(features, width=width, filters=_VERSION_1_FILTERS)
         add_matrix = partial(self._add_matrix, rate_factor=EMBEDDING_SIZE / width / block_count)
         self._blocks = [
             (
@@ -289,8 +300,8 @@ class Version1Encoder(BuiltinEncoder):
         if self._has_output_layer:
             self.output_weight = add_matrix("output_weight", width, EMBEDDING_SIZE)
 
-    def forward(self, features: Tensor) -> Tensor:
-        hidden = _apply_blocks(self._embed_codes(features), self._blocks)
+    def forward(self, batch: Batch) -> Tensor:
+        hidden = _apply_blocks(self._embed_codes(batch), self._blocks)
         return hidden @ self.output_weight if self._has_output_layer else hidden
 
 
@@ -300,7 +311,7 @@ def _apply_blocks(hidden: Tensor, blocks: Sequence[tuple[Tensor, Tensor]]) -> Te
     return hidden
 
 
-BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[int], BuiltinEncoder]] = {
+BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[Sequence[FeatureSpec]], BuiltinEncoder]] = {
     ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
     ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
     ("small", 2): SmallEncoder,
@@ -308,4 +319,4 @@ BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[int], BuiltinEncoder]] = {
     ("small", 3): partial(SmallEncoder, active_code_count=_ACTIVE_CODE_COUNT),
     ("40m", 3): WideEncoder,
 }
-"""The keys are an encoder's name and the definition's format version. A factory takes the code count."""
+"""The keys are an encoder's name and the definition's format version."""

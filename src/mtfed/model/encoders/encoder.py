@@ -21,6 +21,7 @@ from mtfed.model.encoders.architectures import (
     BuiltinEncoder,
     EncoderControls,
 )
+from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.device import cast_operands, select_device
 from mtfed.model.encoders.linear_layers import replace_linear_passes
 from mtfed.model.encoders.random_rows import create_random_rows
@@ -30,6 +31,7 @@ from mtfed.protocol.definition import (
     BUILTIN_ENCODERS,
     DEFINITION_VERSION,
     Definition,
+    FeatureSpec,
     Layout,
     Subspace,
     TensorSpec,
@@ -49,14 +51,19 @@ class Encoder:
     """
 
     def __init__(
-        self, name: str, code_count: int, *, seed: int = 0, definition_version: int = DEFINITION_VERSION
+        self,
+        name: str,
+        features: Sequence[FeatureSpec],
+        *,
+        seed: int = 0,
+        definition_version: int = DEFINITION_VERSION,
     ) -> None:
         self.device = _CPU
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
         self.trained_tensors: list[TrainedTensor] = []
         """One for each tensor of the layout, within `bind_subspace`."""
         with seed_generators(seed, _CPU):
-            self.module = _create_module(name, code_count, definition_version)
+            self.module = _create_module(name, features, definition_version)
         self.uses_bfloat16 = any(
             parameter.dtype in (torch.bfloat16, torch.float16) for parameter in self.module.parameters()
         )
@@ -78,7 +85,7 @@ class Encoder:
                 for key, value in self.parameters.items()
             )
             with seed_generators(seed, _CPU):
-                embedding_size = self._check_module(name, code_count)
+                embedding_size = self._check_module(name, len(features))
             self.step_scales = _compute_step_scales(list(self.parameters.values()))
         self.layout = Layout(tensors=tensors, head_size=embedding_size + 1)
 
@@ -191,8 +198,12 @@ class Encoder:
         with self.module.register_forward_hook(report_batch):
             yield
 
-    def embed(self, features: Tensor) -> Tensor:
-        """Map `[row_count, code_count, CHANNEL_COUNT]` to float32 `[row_count, embedding_size]`."""
+    def embed(self, features: Batch | Tensor) -> Tensor:
+        """Map a batch, or its dense form, to float32 `[row_count, embedding_size]`."""
+        if isinstance(self.module, BuiltinEncoder):
+            features = features if isinstance(features, Batch) else Batch.from_dense(features)
+        elif isinstance(features, Batch):
+            features = features.to_dense()
         if self.uses_bfloat16:
             with cast_operands(self.device):
                 embeddings = cast(Tensor, self.module(features)).float()
@@ -252,7 +263,7 @@ def load_encoder(definition: Definition, *, device: str = "auto") -> Encoder:
     """Build the federation's encoder on `device`. Raise `ConfigurationError` if the local one differs."""
     encoder = Encoder(
         definition.encoder,
-        len(definition.features),
+        definition.features,
         seed=definition.seed,
         definition_version=definition.format_version,
     )
@@ -291,9 +302,10 @@ def _copy_vector(values: Tensor, device: torch.device) -> Tensor:
     return torch.from_numpy(allocate_vector(len(values))).copy_(values)
 
 
-def _create_module(name: str, code_count: int, definition_version: int) -> nn.Module:
+def _create_module(name: str, features: Sequence[FeatureSpec], definition_version: int) -> nn.Module:
     if name in BUILTIN_ENCODERS:
-        return BUILTIN_FACTORIES[name, definition_version](code_count)
+        return BUILTIN_FACTORIES[name, definition_version](features)
+    code_count = len(features)
     if ":" not in name:
         raise ConfigurationError(
             f"encoder {name!r} is neither one of {', '.join(BUILTIN_ENCODERS)} nor 'package.module:factory'"

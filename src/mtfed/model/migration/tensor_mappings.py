@@ -99,9 +99,9 @@ def _list_shapes(encoder: Encoder) -> dict[str, Sequence[int]]:
 
 def _list_larger_shapes(definition: Definition) -> dict[str, Sequence[int]]:
     """Return the shapes of the encoder for one more code."""
-    code_count, version = len(definition.features), definition.format_version
+    features, version = (*definition.features, FeatureSpec(code="")), definition.format_version
     try:
-        return _list_shapes(Encoder(definition.encoder, code_count + 1, definition_version=version))
+        return _list_shapes(Encoder(definition.encoder, features, definition_version=version))
     except ConfigurationError:  # The factory supports only one code count.
         return {}
 

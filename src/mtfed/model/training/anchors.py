@@ -8,8 +8,9 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Model, split_head
+from mtfed.data.features.sparse_rows import RowFeatures
 from mtfed.model.encoders.encoder import Encoder
-from mtfed.model.evaluation import RowFeatures, compute_outputs
+from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.sampling import Rows
 from mtfed.protocol.learning import TrainingDirective

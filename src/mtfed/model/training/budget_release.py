@@ -17,9 +17,10 @@ from torch import Tensor
 from mtfed.codec import Vector, compute_training_encoder, split_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.batches import gather_features
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.trained_tensors import HashedMatrix
-from mtfed.model.evaluation import gather_features, stack_heads
+from mtfed.model.evaluation import stack_heads
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients

@@ -10,6 +10,7 @@ from torch.nn import functional
 
 from mtfed.codec import split_head
 from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.losses import TaskLoss
 
@@ -44,7 +45,7 @@ class PublicHeads:
 class Block:
     """The rows of some subjects. It has at most one target for each subject and task."""
 
-    features: Tensor
+    features: Batch
     targets: Tensor
     """`[row_count, task_count]`, with NaN for no target."""
     weights: Tensor
@@ -61,7 +62,7 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
     module = encoder.module
     if isinstance(module, BuiltinEncoder):
         biases = module.input_bias.detach().repeat(len(block.features), 1).requires_grad_()
-        outputs = torch.func.functional_call(module, {"input_bias": biases}, block.features)
+        outputs = torch.func.functional_call(module, {"input_bias": biases}, (block.features,))
         variables = [biases]
     else:
         with torch.backends.cudnn.flags(enabled=False):  # Its RNNs have no backward pass in evaluation mode.
@@ -77,7 +78,7 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
         min=_ENCODER_ERROR_LIMIT
     )
     if isinstance(module, BuiltinEncoder):
-        layer_inputs = _normalize(module.filter_codes(block.features).detach())
+        layer_inputs = _normalize(module.compute_layer_inputs(block.features).detach())
         return torch.flatten((layer_inputs.T * norms) @ _normalize(gradients[0]))
     return torch.sum(norms) * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
 

@@ -9,9 +9,10 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Model, compute_training_encoder, get_training_head, split_head
+from mtfed.data.features.sparse_rows import RowFeatures
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.encoders.encoder import Encoder
-from mtfed.model.evaluation import RowFeatures, iterate_embeddings
+from mtfed.model.evaluation import iterate_embeddings
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import derive_key
 from mtfed.model.training.head_terms import HeadRows, add_head_terms

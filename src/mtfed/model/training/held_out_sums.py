@@ -11,7 +11,8 @@ from mtfed.codec import split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, WEIGHT_INDEXES
 from mtfed.data.dataset import Dataset
 from mtfed.learning.linear_path import FOLD_COUNT, create_fold_models, get_row_gain, list_path_fields
-from mtfed.model.evaluation import gather_features, stack_heads
+from mtfed.model.encoders.batches import gather_features
+from mtfed.model.evaluation import stack_heads
 from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
@@ -166,7 +167,7 @@ def _score_rows(
     with encoder.bind_parameters(torch.tensor(base.encoder, device=encoder.device)):
         for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT // 2):
             features = gather_features(dataset.features, rows.rows[block], encoder.device)
-            inputs = filter_features(features).cpu() if models else features
+            inputs = filter_features(features).cpu() if models else torch.empty(0)
             for index, model in models.items():
                 fold_outputs[block, index] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
             head_outputs[block] = (

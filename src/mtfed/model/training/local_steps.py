@@ -8,7 +8,6 @@ from torch import Tensor
 
 from mtfed.codec import Vector
 from mtfed.codec.subspace import reduce_layout
-from mtfed.model.evaluation import gather_features
 from mtfed.model.training.anchors import AnchorLoss
 from mtfed.model.training.head_statistics import (
     EmbeddingCache,
@@ -21,7 +20,7 @@ from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.row_budget import RowBudget
-from mtfed.model.training.sampling import Rows, SiteScale, compute_site_scale
+from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, scale_labels
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
@@ -108,17 +107,15 @@ def _train_encoder(
     )
     encoder.controls.dropout_rate = settings.dropout_rate
     with encoder.bind_subspace(cache.training_encoder, subspace):
-        sample_features = gather_features(features, rows[:PRECONDITIONER_ROW_COUNT], encoder.device)
-        with features.freeze_rare_codes(rows[:PRECONDITIONER_ROW_COUNT]):
-            optimizer = LocalOptimizer(
-                encoder,
-                subspace,
-                sample_features,
-                learning_rate=scale.local_fraction * settings.learning_rate,
-                subject_count=scale.subject_count,
-            )
+        optimizer = LocalOptimizer(
+            encoder,
+            subspace,
+            features.gather_batch(rows[:PRECONDITIONER_ROW_COUNT]),
+            learning_rate=scale.local_fraction * settings.learning_rate,
+            subject_count=scale.subject_count,
+        )
         for draws in batches.steps:
-            outputs = _embed_batch(context, rows[draws])
+            outputs = encoder.embed(features.gather_batch(rows[draws]))
             embeddings = outputs.detach().cpu()
             gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
             anchor_loss.add_gradient(gradient, embeddings, rows[draws])
@@ -128,7 +125,7 @@ def _train_encoder(
                 break
         noise_rms = 0.0
         if heads.has_noise:
-            outputs = _embed_batch(context, rows[:_NOISE_ROW_COUNT])
+            outputs = encoder.embed(features.gather_batch(rows[:_NOISE_ROW_COUNT]))
             _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
             key = context.inputs.derive_noise_key(
                 generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)
@@ -136,11 +133,6 @@ def _train_encoder(
             noise_rms = optimizer.add_noise(key, limit=context.inputs.noise_limit / scale.gain)
     coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
     return coefficients, scale.gain * optimizer.compute_step_sum_bound(), scale.gain * noise_rms
-
-
-def _embed_batch(context: RoundContext, rows: Rows) -> Tensor:
-    with context.features.freeze_rare_codes(rows):
-        return context.encoder.embed(gather_features(context.features, rows, context.encoder.device))
 
 
 def _propagate_gradient(outputs: Tensor, gradient: Tensor) -> None:

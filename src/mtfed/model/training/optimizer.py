@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
 from mtfed.codec import Vector
+from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
@@ -59,7 +60,7 @@ class LocalOptimizer:
         self,
         encoder: Encoder,
         subspace: Subspace,
-        sample_features: Tensor,
+        sample_features: Batch,
         *,
         learning_rate: float,
         subject_count: int,

@@ -4,22 +4,22 @@ The gradient of a code's weights is a sum over the subjects that have the code, 
 it by task. So a row trains a code only if enough subjects have it in each task that the row is labelled for.
 """
 
-import contextlib
 import math
-from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
-from mtfed.data.features import LOG_COUNT
+from mtfed.data.features.sparse_rows import SparseRows, gather_rows
+from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 
 CODE_MINIMUM_FRACTION = 0.25
 """A code needs this fraction of `minimum_subject_count` subjects, and at least two."""
 
-_BLOCK_ROW_COUNT = 256
+_BLOCK_ROW_COUNT = 4096
 
 
 class TrainingFeatures:
@@ -43,29 +43,24 @@ class TrainingFeatures:
     def __len__(self) -> int:
         return self._dataset.row_count
 
-    def __getitem__(self, rows: NDArray[np.intp]) -> NDArray[np.float32]:
-        features = self._dataset.features[rows]
+    def gather_rows(self, rows: NDArray[np.intp]) -> SparseRows:
+        features = gather_rows(self._dataset.features, rows)
         if self._rare_codes and not self._encoder.controls.can_freeze_codes:
-            features[self._find_rare_codes(rows)] = 0
+            return features.select_entries(~self._mark_rare_entries(rows, features))
         return features
 
-    @contextlib.contextmanager
-    def freeze_rare_codes(self, rows: NDArray[np.intp]) -> Iterator[None]:
-        """Enclose each forward pass on `rows` whose inputs or gradients affect the encoder's delta."""
-        controls = self._encoder.controls
-        if not self._rare_codes:
-            yield
-            return
-        controls.frozen_codes = torch.from_numpy(self._find_rare_codes(rows)).to(self._encoder.device)
-        try:
-            yield
-        finally:
-            controls.frozen_codes = None
+    def gather_batch(self, rows: NDArray[np.intp]) -> Batch:
+        """Return the input of each forward pass whose inputs or gradients affect the encoder's delta."""
+        features, device = self.gather_rows(rows), self._encoder.device
+        batch, is_rare = Batch.from_rows(features, device), self._mark_rare_entries(rows, features)
+        return replace(batch, is_frozen=torch.from_numpy(is_rare).to(device)) if is_rare.any() else batch
 
-    def _find_rare_codes(self, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
-        result = np.zeros((len(rows), self._dataset.features.shape[1]), bool)
+    def _mark_rare_entries(self, rows: NDArray[np.intp], features: SparseRows) -> NDArray[np.bool_]:
+        result, entry_counts = np.zeros(len(features.codes), bool), np.diff(features.offsets)
         for task, is_rare in self._rare_codes.items():
-            result[~np.isnan(self._dataset.labels[task][rows])] |= is_rare
+            result |= is_rare[features.codes] & ~np.isnan(self._dataset.labels[task][rows]).repeat(
+                entry_counts
+            )
         return result
 
 
@@ -80,5 +75,8 @@ def _count_subjects(dataset: Dataset) -> dict[str, NDArray[np.intp]]:
     rows = np.flatnonzero(is_last_row.any(0))
     for start in range(0, len(rows), _BLOCK_ROW_COUNT):
         block = rows[start : start + _BLOCK_ROW_COUNT]
-        counts += is_last_row[:, block].astype(np.intp) @ (dataset.features[block][..., LOG_COUNT] != 0)
+        features = gather_rows(dataset.features, block)
+        for task_counts, is_counted in zip(counts, is_last_row[:, block], strict=True):
+            codes = features.codes[is_counted.repeat(np.diff(features.offsets))]
+            task_counts += np.bincount(codes, minlength=len(task_counts))
     return dict(zip(dataset.labels, counts, strict=True))

@@ -4,6 +4,7 @@ New subjects and later rows are no revision: the coordinator sees their growth i
 stay at the site.
 """
 
+import itertools
 import zlib
 from collections.abc import Collection
 
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
+from mtfed.data.features.sparse_rows import gather_rows
 from mtfed.model.training.local_round import RoundContext
 from mtfed.protocol.validation import Baseline
 
@@ -19,7 +21,6 @@ _REVISED_FRACTION = 0.05
 """Of the subjects for their removal or their features, and of the variance for their labels."""
 _LABEL_SUBJECT_COUNT = 4096
 _FEATURE_SUBJECT_COUNT = 256
-_FEATURE_BATCH_SIZE = 32
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _SUBJECT_DTYPE = np.dtype(
     [("subject_id", "<i8"), ("last_time", "<M8[us]"), ("mean_label", "<f4"), ("feature_hash", "<u4")]
@@ -87,10 +88,12 @@ def _describe_subjects(dataset: Dataset, task: str, sample: Subjects) -> Subject
     is_last = dataset.prediction_times[rows] == sample["last_time"][indexes]
     hashed = np.flatnonzero(is_last & (indexes < _FEATURE_SUBJECT_COUNT))
     subjects["feature_hash"] = 0
-    for start in range(0, len(hashed), _FEATURE_BATCH_SIZE):
-        batch = hashed[start : start + _FEATURE_BATCH_SIZE]
-        hashes = [zlib.crc32(row.tobytes()) for row in dataset.features[rows[batch]]]
-        np.bitwise_xor.at(subjects["feature_hash"], indexes[batch], np.array(hashes, np.uint32))
+    features = gather_rows(dataset.features, rows[hashed])
+    hashes = [
+        zlib.crc32(features.channels[start:stop].tobytes(), zlib.crc32(features.codes[start:stop].tobytes()))
+        for start, stop in itertools.pairwise(features.offsets)
+    ]
+    np.bitwise_xor.at(subjects["feature_hash"], indexes[hashed], np.array(hashes, np.uint32))
     return subjects
 
 

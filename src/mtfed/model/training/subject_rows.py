@@ -11,7 +11,8 @@ from torch import Tensor
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
-from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features
+from mtfed.model.encoders.batches import gather_features
+from mtfed.model.evaluation import INFERENCE_BATCH_SIZE
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise
 from mtfed.model.training.local_round import RoundContext

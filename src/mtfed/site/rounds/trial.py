@@ -60,6 +60,4 @@ def _create_model(definition: Definition) -> Model:
     from mtfed.model.definition import create_initial_snapshot  # Imports PyTorch.
     from mtfed.model.encoders.encoder import Encoder
 
-    return create_initial_snapshot(
-        Encoder(definition.encoder, len(definition.features), seed=definition.seed)
-    )
+    return create_initial_snapshot(Encoder(definition.encoder, definition.features, seed=definition.seed))
