@@ -1,21 +1,25 @@
 import dataclasses
+import itertools
+import random
+from collections import Counter
 
 import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mtfed.aggregation.answers import DisputedEnvelopeError
+from mtfed.coordinator.rounds.holder_selection import select_key_holders
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
     can_answer,
     compute_answer_timeout,
-    select_key_holders,
 )
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.masking.holder import KeyRing
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.masking import MaskingTerms, SegmentTerms
+from mtfed.protocol.settings import SiteSettings
 from mtfed.protocol.site_api import Caller, Phase, PollRequest
 from mtfed.storage.records import WrongAnswer
 from tests.aggregation.federation import Federation
@@ -49,25 +53,58 @@ class Sites:
             uplink_kilobits_per_second=rate,
         )
 
-    def select_holders(self, *, now=0, refusal_counts=None):
+    def select_holders(self, *, now=0, refusal_counts=None, regions=None):
         site_keys = {site_id: key.public_key().public_bytes_raw() for site_id, key in self.keys.items()}
         return select_key_holders(
-            "test", site_keys, self.table, create_context(now), refusal_counts=refusal_counts or {}
+            "test",
+            site_keys,
+            self.table,
+            create_context(now),
+            site_settings={
+                site_id: SiteSettings(region=region) for site_id, region in (regions or {}).items()
+            },
+            refusal_counts=refusal_counts or {},
         )
 
     def select_names(self, **options):
         return "".join(holder.site_id for holder in self.select_holders(**options) or ())
 
 
+def create_ranked_sites(site_ids):
+    """Each site has a slower link than the one before it, so healthy sites are selected in this order."""
+    return Sites({site_id: 16_000 >> index for index, site_id in enumerate(site_ids)})
+
+
 def test_key_holders_are_distinct_running_sites_with_valid_keys_on_the_fastest_links():
     sites = Sites({"a": 1000, "b": 50_000, "c": 900_000, "d": None, "e": 9000, "f": 50_000})
     sites.record_poll("b", instance_id=2, rate=50_000)
-    assert sites.select_names() == "bcf"
+    assert sites.select_names() == "bfc"
     sites.keys["c"] = Ed25519PrivateKey.generate()
     assert sites.select_names() == "bfe"
     for site_id in "ad":
         sites.record_poll(site_id, now=20)
     assert sites.select_names(now=20) == ""
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_region_whose_loss_leaves_half_of_the_sites_has_two_key_holders(seed):
+    generator = random.Random(seed)
+    names = ["north", "south", "east", "west"][: generator.randint(2, 4)]
+    regions = {f"site-{index:02}": generator.choice(names) for index in range(15)}
+    # All fast links are in one region, and the operator's spelling varies.
+    sites = Sites({site_id: 50_000 if name == "north" else 1000 for site_id, name in regions.items()})
+    spellings = {site_id: generator.choice([name, name.title()]) for site_id, name in regions.items()}
+    holder_counts = Counter(regions[holder.site_id] for holder in sites.select_holders(regions=spellings))
+    for name, site_count in Counter(regions.values()).items():
+        assert holder_counts[name] <= 1 or site_count > len(regions) / 2
+
+
+def test_without_regions_no_third_of_adjacent_site_ids_has_two_key_holders():
+    site_ids = [f"{group}-{index:02}" for group in ("east", "north", "west") for index in range(20)]
+    sites = Sites({site_id: 50_000 if index % 5 < 2 else 1000 for index, site_id in enumerate(site_ids)})
+    indexes = sorted(site_ids.index(holder.site_id) for holder in sites.select_holders())
+    assert all(index % 5 < 2 for index in indexes)
+    assert min(second - first for first, second in itertools.pairwise(indexes)) >= len(site_ids) / 3
 
 
 def test_a_round_waits_while_two_key_holders_have_answered_or_still_have_their_key():
@@ -95,7 +132,13 @@ def test_a_key_that_its_site_may_have_deleted_is_not_named():
     def select_holders(last_round, previous_holders=()):
         context = dataclasses.replace(create_context(1), round_number=last_round)
         return select_key_holders(
-            "test", site_keys, sites.table, context, refusal_counts={}, previous_holders=previous_holders
+            "test",
+            site_keys,
+            sites.table,
+            context,
+            site_settings={},
+            refusal_counts={},
+            previous_holders=previous_holders,
         )
 
     assert (holders := select_holders(2)) is not None
@@ -116,7 +159,7 @@ def test_a_heartbeat_at_a_replica_with_an_old_offer_does_not_bring_that_offer_ba
 
 
 def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():
-    sites, history, names = Sites(dict.fromkeys("abcde")), KeyHolderHistory(), []
+    sites, history, names = create_ranked_sites("abcde"), KeyHolderHistory(), []
     for round_number in range(1, 6):
         holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
         history.last_terms = terms = MaskingTerms(
@@ -128,7 +171,7 @@ def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():
 
 
 def test_a_stored_wrong_answer_keeps_its_key_holder_out_of_the_next_1000_rounds():
-    sites, history = Sites(dict.fromkeys("abcd")), KeyHolderHistory()
+    sites, history = create_ranked_sites("abcd"), KeyHolderHistory()
     history.adopt_wrong_answers({"a": WrongAnswer(round_number=7, description="")})
     for round_number, expected in ((8, "bcd"), (1007, "bcd"), (1008, "abc")):
         holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
@@ -136,7 +179,7 @@ def test_a_stored_wrong_answer_keeps_its_key_holder_out_of_the_next_1000_rounds(
 
 
 def test_the_key_holders_that_were_lost_stay_avoided_and_those_that_answered_do_not():
-    sites, history, names = Sites(dict.fromkeys("abcdefg")), KeyHolderHistory(), []
+    sites, history, names = create_ranked_sites("abcdefg"), KeyHolderHistory(), []
     for round_number in range(1, 9):
         holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
         history.last_terms = terms = MaskingTerms(
@@ -150,7 +193,7 @@ def test_the_key_holders_that_were_lost_stay_avoided_and_those_that_answered_do_
 
 
 def test_a_wrong_answer_outweighs_earlier_refusals_but_not_later_ones():
-    sites, history = Sites(dict.fromkeys("abcde")), KeyHolderHistory()
+    sites, history = create_ranked_sites("abcde"), KeyHolderHistory()
 
     def lose_key_holders(round_numbers):
         for round_number in round_numbers:
@@ -200,7 +243,7 @@ def test_disputed_envelopes_blame_the_side_that_they_have_in_common(
     disputes, expected_holders, expected_alert
 ):
     """Each dispute has a key holder, and then the sites whose envelope it finds invalid."""
-    sites, stored = Sites(dict.fromkeys("abcde")), {}
+    sites, stored = create_ranked_sites("abcde"), {}
     for round_number, (holder_id, *site_ids) in enumerate(disputes, 1):
         history = KeyHolderHistory()  # Each round has a new leader.
         history.adopt_wrong_answers(stored)

@@ -63,7 +63,8 @@ def select_label_counts(
     """Return the sites that have a task to train under `settings`, with the counts of those tasks."""
     selected = {}
     for site_id, counts in sorted(label_counts.items()):
-        site_tasks = settings.sites[site_id].tasks if site_id in settings.sites else counts
+        allowed_tasks = settings.sites[site_id].tasks if site_id in settings.sites else None
+        site_tasks = counts if allowed_tasks is None else allowed_tasks
         tasks = sorted(task for task in site_tasks if task in settings.tasks and counts.get(task, 0) > 0)
         if tasks:
             selected[site_id] = {task: counts[task] for task in tasks}

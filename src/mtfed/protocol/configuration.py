@@ -39,7 +39,7 @@ class FederationConfiguration(Settings, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         for site_id, site in self.sites.items():
-            if unknown_tasks := sorted(set(site.tasks) - self.tasks.keys()):
+            if unknown_tasks := sorted(set(site.tasks or ()) - self.tasks.keys()):
                 raise ValueError(f"sites.{site_id}.tasks names {unknown_tasks}, which are not under [tasks]")
         for name, task in self.tasks.items():
             if unknown_tasks := sorted(task.related.keys() - (self.tasks.keys() - {name})):

@@ -29,8 +29,10 @@ class CodecSettings(Struct, frozen=True, kw_only=True):
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True):
-    tasks: tuple[Name, ...]
-    """The site trains only these among the tasks that it registered."""
+    tasks: tuple[Name, ...] | None = None
+    """The site trains only these among the tasks that it registered. None allows all."""
+    region: Name | None = None
+    """Sites with the same region can fail together, so a round's key holders are in different ones."""
 
 
 class Settings(Struct, frozen=True, kw_only=True):

@@ -21,6 +21,7 @@ from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
+from mtfed.coordinator.rounds.holder_selection import select_key_holders
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
     can_answer,
@@ -28,7 +29,6 @@ from mtfed.coordinator.rounds.key_holders import (
     count_received_batches,
     is_answering,
     needs_answers,
-    select_key_holders,
 )
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
@@ -219,6 +219,7 @@ class RoundDriver:
             {site_id: key for site_id in members if (key := self._view.sites[site_id].public_key)},
             self._monitor.table,
             self._monitor.get_context(),
+            site_settings=self._view.settings.settings.sites,
             refusal_counts=self._holder_history.count_refusals(round_number),
             previous_holders=self._last_holders.get(round_number - 1, ()),
         )

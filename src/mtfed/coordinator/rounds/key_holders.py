@@ -1,16 +1,14 @@
-"""Which sites a masked round names as key holders, and how long it waits for their answers. Pure."""
+"""Which key holders have failed, and how long a round waits for their answers. Pure."""
 
-import contextlib
 import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.aggregation.answers import DisputedEnvelopeError
-from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
-from mtfed.masking.envelopes import verify_key_holder
+from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.masking.shares import get_share_size
 from mtfed.protocol.admin_api import format_names
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError, VerificationError
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
     REQUIRED_ANSWER_COUNT,
@@ -22,8 +20,6 @@ from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 from mtfed.storage.records import WrongAnswer
 
-_FAST_KILOBITS_PER_SECOND = 20_000
-"""An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 _FAILOVER_SECONDS = 30.0
 _MAXIMUM_DISPUTED_COUNT = 8
 """For each key holder, because the round's record stores them."""
@@ -152,56 +148,6 @@ def _list_avoided_holders(answers: Mapping[str, WrongAnswer]) -> Iterator[str]:
         unexplained_count = len(set(answer.disputed_sites) - faulty_sites)
         if not answer.disputed_sites or unexplained_count > (0 if answer.is_repeated else 1):
             yield site_id
-
-
-def select_key_holders(
-    federation_id: str,
-    site_keys: Mapping[str, bytes],
-    table: LivenessTable,
-    context: RoundContext,
-    *,
-    refusal_counts: Mapping[str, int],
-    previous_holders: Collection[KeyHolder] = (),
-) -> KeyHolders | None:
-    """Return three running sites of `site_keys` with distinct valid keys, if there are that many.
-
-    A site deletes a key once one round has named it and the next has not. So an offer must be from the last
-    two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
-    """
-    named_offers = [holder.offer for holder in previous_holders]
-
-    def rank_process(process: ProcessRecord) -> tuple[bool, int, bool, int, str, float]:
-        rate = min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND)
-        return (
-            context.now >= process.expires_at or process.is_disconnected,
-            refusal_counts.get(process.site_id, 0),
-            process.phase in (Phase.CATCHING_UP, Phase.STALLED),
-            -rate.bit_length(),
-            process.site_id,
-            process.first_seen_at,
-        )
-
-    def iterate_candidates() -> Iterator[KeyHolder]:
-        for process in sorted(table.list_processes(site_keys), key=rank_process):
-            is_current = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
-            if process.key_offer is not None and is_current and is_running(process, context):
-                holder = KeyHolder(
-                    site_id=process.site_id,
-                    instance_id=process.instance_id,
-                    site_key=site_keys[process.site_id],
-                    offer=process.key_offer,
-                )
-                with contextlib.suppress(VerificationError):
-                    verify_key_holder(federation_id, holder)
-                    yield holder
-
-    holders: list[KeyHolder] = []
-    for candidate in iterate_candidates():
-        if all(map(candidate.is_distinct, holders)):
-            holders.append(candidate)
-        if len(holders) == KEY_HOLDER_COUNT:
-            return holders[0], holders[1], holders[2]
-    return None
 
 
 def needs_answers(plan: RoundPlan, *, receipt_count: int, answer_count: int) -> bool:

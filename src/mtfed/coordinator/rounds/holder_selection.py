@@ -1,0 +1,89 @@
+"""Which sites a masked round names as key holders. Pure; journal/key-holder-regions.md has the reasons."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.masking.envelopes import verify_key_holder
+from mtfed.protocol.errors import VerificationError
+from mtfed.protocol.masking import KEY_HOLDER_COUNT, KeyHolder, KeyHolders
+from mtfed.protocol.settings import SiteSettings
+from mtfed.protocol.site_api import Phase
+
+_FAST_KILOBITS_PER_SECOND = 20_000
+"""An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+
+
+def select_key_holders(
+    federation_id: str,
+    site_keys: Mapping[str, bytes],
+    table: LivenessTable,
+    context: RoundContext,
+    *,
+    site_settings: Mapping[str, SiteSettings],
+    refusal_counts: Mapping[str, int],
+    previous_holders: Collection[KeyHolder] = (),
+) -> KeyHolders | None:
+    """Return three running sites of `site_keys` with distinct valid keys, if there are that many.
+
+    They are healthy, then in different regions, then on fast links, then far apart in the order of the
+    site IDs, in which the sites of one region or hospital group are usually adjacent. Of two regions the
+    larger gets two key holders, because its loss ends the encoder's quorum anyway.
+
+    A site deletes a key once one round has named it and the next has not. So an offer must be from the last
+    two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
+    """
+    named_offers = [holder.offer for holder in previous_holders]
+    site_indexes = {site_id: index for index, site_id in enumerate(sorted(site_keys))}
+    regions = {
+        site_id: settings.region.casefold()
+        for site_id, settings in site_settings.items()
+        if settings.region is not None and site_id in site_keys
+    }
+    region_sizes = Counter(regions.values())
+    candidates = [
+        process
+        for process in table.list_processes(site_keys)
+        if (process.offer_round >= context.round_number - 1 or process.key_offer in named_offers)
+        and is_running(process, context)
+    ]
+    holders: list[KeyHolder] = []
+
+    def rank_process(process: ProcessRecord) -> tuple[float, ...]:
+        index, region = site_indexes[process.site_id], regions.get(process.site_id)
+        shares_region = region is not None and any(regions.get(item.site_id) == region for item in holders)
+        return (
+            context.now >= process.expires_at or process.is_disconnected,
+            refusal_counts.get(process.site_id, 0),
+            process.phase in (Phase.CATCHING_UP, Phase.STALLED),
+            shares_region,
+            -region_sizes[region] if region is not None and shares_region else 0,
+            -min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
+            -min((abs(index - site_indexes[holder.site_id]) for holder in holders), default=0),
+            index,
+            process.first_seen_at,
+        )
+
+    while len(holders) < KEY_HOLDER_COUNT:
+        for process in sorted(candidates, key=rank_process):
+            holder = _create_key_holder(federation_id, site_keys[process.site_id], process)
+            if holder is not None and all(map(holder.is_distinct, holders)):
+                holders.append(holder)
+                break
+        else:
+            return None
+    return holders[0], holders[1], holders[2]
+
+
+def _create_key_holder(federation_id: str, site_key: bytes, process: ProcessRecord) -> KeyHolder | None:
+    """Return None unless `process` has offered a valid key."""
+    if process.key_offer is None:
+        return None
+    holder = KeyHolder(
+        site_id=process.site_id, instance_id=process.instance_id, site_key=site_key, offer=process.key_offer
+    )
+    try:
+        verify_key_holder(federation_id, holder)
+    except VerificationError:
+        return None
+    return holder
