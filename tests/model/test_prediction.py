@@ -1,6 +1,7 @@
 """Export, `mtfed evaluate`, `mtfed predict` and the Python API."""
 
 import asyncio
+import dataclasses
 import json
 import shutil
 import subprocess
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 import mtfed
 from mtfed.codec import hash_model
-from mtfed.model.inference.export import export_model, load_export
+from mtfed.model.inference.export import Export, export_model, load_export, shift_head, write_export
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError, FormatError, VerificationError
@@ -260,6 +261,34 @@ def test_an_untrained_head_gives_no_prediction_or_score(small_cohort, configurat
         with pytest.raises(ConfigurationError, match="sepsis: the head has never been trained"):
             invoke_successfully(*command, *inputs, "--task", "mortality", "--task", "sepsis")
     assert not (tmp_path / "named").exists()
+
+
+@pytest.mark.parametrize("task", ["mortality", STALE_TASK])
+def test_a_head_without_evidence_is_marked_also_if_stale_or_recalibrated(
+    export_directory, small_cohort, tmp_path, task
+):
+    export = load_export(export_directory)
+    head = np.append(np.zeros_like(export.model.heads[task][:-1]), np.float32(-2))
+    paths = {name: path for name, path in export.model.linear_paths.items() if name != task}
+    model = dataclasses.replace(export.model, heads={**export.model.heads, task: head}, linear_paths=paths)
+    manifest = replace(export.manifest, model_hash=hash_model(model))
+    export = shift_head(
+        Export(export.definition, manifest, model),
+        task,
+        0.1,
+        weight_offsets=np.full(len(head) - 1, 0.01),
+        row_count=100,
+        mean_label=0.1,
+        mean_prediction=0.1,
+    )
+    write_export(tmp_path / "model", export)
+
+    inputs = (tmp_path / "model", small_cohort / "test")
+    result = invoke_successfully("predict", *inputs, "--output-directory", tmp_path / "output", "--json")
+    assert f"the head of task {task} is no_evidence" in result.stderr
+    assert json.loads(result.stdout)["no_evidence_tasks"] == [task]
+    predictions = pl.read_parquet(tmp_path / "output/predictions.parquet")
+    assert predictions["lacks_evidence"].equals(predictions["task"] == task)
 
 
 def test_importing_the_package_and_its_commands_loads_neither_pytorch_nor_polars():

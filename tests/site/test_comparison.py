@@ -8,7 +8,7 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from mtfed.protocol.errors import DataError
+from mtfed.protocol.errors import DataError, UnavailableError
 from mtfed.site.commands.comparison import compare_models
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
@@ -68,6 +68,24 @@ async def test_without_a_held_out_split_the_validation_subjects_are_the_test_set
     assert (comparison.version, comparison.split, list(comparison.tasks)) == (5, "tuning", ["sepsis"])
     assert comparison.tasks["sepsis"].subject_count == pytest.approx(30, abs=12)
     assert comparison.tasks["sepsis"].metrics["auroc"].federation.value > 0.7
+
+
+async def test_a_stopped_site_compares_no_obsolete_tag(start_federation):
+    federation = await start_federation(last_version=3)
+    state = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
+    federation.start_site(state)
+    await wait_until(RetainedVersion(state, "installed", 1, 3).read_record)
+    await federation.admin.set_tag("clinical", 1)
+    await wait_until(RetainedVersion(state, "tagged", 1, 1).read_record)
+    await federation.stop_site(state)
+    await federation.admin.set_tag("clinical", 2, allows_move=True)
+
+    arguments = ("site", "compare", "--state-directory", state.directory, "--tag", "clinical", "--json")
+    with pytest.raises(UnavailableError, match="version 2, which tag 'clinical' names"):
+        await asyncio.to_thread(invoke_successfully, *arguments)
+    result = await asyncio.to_thread(invoke_successfully, *arguments, "--offline")
+    assert json.loads(result.stdout)["version"] == 1
+    assert "is not confirmed" in result.stderr
 
 
 @pytest.mark.parametrize("split", [None, "tuning", "held_out"])

@@ -72,7 +72,11 @@ def evaluate_export(
         print_warning("the scores include the train split; if the model was trained on it, set --split")
     results = {
         name: msgspec.structs.asdict(values)
-        | {"is_stale": name in predictor.stale_tasks, "is_recalibrated": name in predictor.recalibrations}
+        | {
+            "is_stale": name in predictor.stale_tasks,
+            "lacks_evidence": name in predictor.no_evidence_tasks,
+            "is_recalibrated": name in predictor.recalibrations,
+        }
         for name, values in metrics.items()
     }
     if as_json:
@@ -147,6 +151,9 @@ def write_predictions(
                 "suspect_prediction_count": predictions["is_input_suspect"].sum(),
                 "stale_tasks": [name for name in predictor.stale_tasks if not tasks or name in tasks],
                 "untrained_tasks": predictor.untrained_tasks,
+                "no_evidence_tasks": [
+                    name for name in predictor.no_evidence_tasks if not tasks or name in tasks
+                ],
                 "recalibrated_tasks": [
                     name for name in predictor.recalibrations if not tasks or name in tasks
                 ],

@@ -61,7 +61,7 @@ class MetadataStoreError(UnavailableError):
 
 
 class StaleHeadWarning(UserWarning):
-    """A prediction comes from a head that missed its quorum, and is older than the encoder."""
+    """A head is older than the encoder because it missed its quorum, is untrained, or lacks evidence."""
 
 
 class ErrorCode(enum.StrEnum):

@@ -27,6 +27,12 @@ SharedOption = Annotated[
     bool,
     typer.Option("--shared", help="Use the federation's heads, without adapting them to this site's data."),
 ]
+OfflineOption = Annotated[
+    bool,
+    typer.Option(
+        "--offline", help="Use the version that --tag last named here, without asking the coordinator."
+    ),
+]
 
 _VERDICT_TEXTS = {
     "better": "the federation's model is better",
@@ -41,12 +47,7 @@ def export_version(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     tag: TagOption = None,
     is_shared: SharedOption = False,
-    is_offline: Annotated[
-        bool,
-        typer.Option(
-            "--offline", help="Use the version that --tag last named here, without asking the coordinator."
-        ),
-    ] = False,
+    is_offline: OfflineOption = False,
 ) -> None:
     """Write the site's version, with heads adapted to its data. Only --tag needs the network."""
     limit_threads(state_directory)
@@ -71,8 +72,7 @@ def export_version(
             f"These heads are adapted to this site's data: {', '.join(export.recalibrations)}. "
             "Keep this export in the hospital; to pass the model on, export it with --shared."
         )
-    if tag is not None and is_offline:
-        print_warning(f"tag {tag!r} is not confirmed, and may have moved since the site's last poll")
+    warn_of_unconfirmed_tag(tag, is_offline=is_offline)
     if tag is None and installed and installed.record.version > manifest.version:
         print_warning(
             f"the site has installed version {installed.record.version}, but lacks its manifest so far"
@@ -81,6 +81,13 @@ def export_version(
         print_warning(
             f"these heads are stale in version {manifest.version}: {', '.join(manifest.stale_tasks)}"
         )
+    if export.no_evidence_tasks:
+        print_warning(f"these heads lack evidence: {', '.join(export.no_evidence_tasks)}")
+
+
+def warn_of_unconfirmed_tag(tag: str | None, *, is_offline: bool) -> None:
+    if tag is not None and is_offline:
+        print_warning(f"tag {tag!r} is not confirmed, and may have moved since the site's last poll")
 
 
 def show_comparison(
@@ -88,9 +95,10 @@ def show_comparison(
     tag: TagOption = None,
     tasks: TasksOption = None,
     is_shared: SharedOption = False,
+    is_offline: OfflineOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Show whether joining helped: the federation's model against one trained here alone. Nothing is sent."""
+    """Show whether joining helped: the federation's model against one trained here alone, locally."""
     limit_threads(state_directory)
     from mtfed.site.commands.comparison import compare_models
 
@@ -100,8 +108,10 @@ def show_comparison(
             tag=tag,
             task_names=tasks or (),
             is_shared=is_shared,
+            is_offline=is_offline,
             report_progress=report_progress,
         )
+    warn_of_unconfirmed_tag(tag, is_offline=is_offline)
     for name, reason in comparison.omitted_tasks.items():
         print_warning(f"task {name} is not compared: {reason}")
     if as_json:

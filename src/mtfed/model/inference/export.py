@@ -148,6 +148,18 @@ class Export:
         """The hash of the parameters that predict. It is the manifest's unless a head was changed."""
         return hash_model(self.model) if self.recalibrations else self.manifest.model_hash
 
+    @functools.cached_property
+    def no_evidence_tasks(self) -> tuple[str, ...]:
+        """The trained tasks whose head in the federation's version gives every row the same output.
+
+        A stale head has no `lacks_evidence` in the manifest, so the parameters decide.
+        """
+        model = self.model
+        for task, record in self.recalibrations.items():
+            model = _replace_head_suffix(model, task, record.get_federation_values())
+        heads = self.manifest.heads
+        return tuple(task for task in heads if heads[task].changed_version and model.is_constant(task))
+
 
 def export_model(
     output_directory: Path,

@@ -45,8 +45,8 @@ _USUAL_SUSPECT_FRACTION = 0.02
 class Predictor:
     """An exported version, ready to score data.
 
-    A stale head raises `StaleHeadWarning` when it is used. A task whose head has never been trained is
-    omitted with the same warning, and naming it in `tasks` is an error.
+    A stale head, or one without evidence, raises `StaleHeadWarning` when it is used. A task whose head has
+    never been trained is omitted with the same warning, and naming it in `tasks` is an error.
     """
 
     def __init__(
@@ -65,6 +65,7 @@ class Predictor:
         self.untrained_tasks = tuple(
             name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
         )
+        self.no_evidence_tasks = export.no_evidence_tasks
         self.recalibrations = export.recalibrations
         self._device = device
         self._report_progress = report_progress
@@ -93,9 +94,10 @@ class Predictor:
         The subjects and times come from the Parquet file `index_path`, else from the label files of
         `tasks`, else from those of the model's other tasks, else from each subject's last event.
         The columns are `subject_id`, `original_subject_id`, `prediction_time`, `task`, `prediction` (a
-        probability, or a value in the label's unit), `label` (null if unknown), `is_stale`, `has_events`
-        (false if the subject has no event of the schema), `is_input_suspect` with its cause in
-        `input_warning`, `version` and `model_hash`. A recalibrated export adds `is_recalibrated`.
+        probability, or a value in the label's unit), `label` (null if unknown), `is_stale`,
+        `lacks_evidence`, `has_events` (false if the subject has no event of the schema), `is_input_suspect`
+        with its cause in `input_warning`, `version` and `model_hash`. A recalibrated export adds
+        `is_recalibrated`.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         features, rules = self.export.definition.features, self.export.rules
@@ -135,6 +137,7 @@ class Predictor:
                 prediction=pl.Series(create_task_type(task).convert_outputs(outputs[name]), dtype=pl.Float32),
                 label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
                 is_stale=pl.lit(name in self.stale_tasks),
+                lacks_evidence=pl.lit(name in self.no_evidence_tasks),
                 has_events=has_events,
                 is_input_suspect=input_warnings.is_not_null(),
                 input_warning=input_warnings,
@@ -202,7 +205,7 @@ class Predictor:
     def compute_outputs(self, dataset: Dataset, task_names: Collection[str]) -> dict[str, Vector]:
         """Return each task's logits or standardized values, or raise if the encoder is invalid."""
         definition, model = self.export.definition, self.export.model
-        self._warn_of_stale_heads(task_names)
+        self._warn_of_heads(task_names)
         with _use_float32():
             check_trained_encoder(definition, model.encoder)
             encoder = load_encoder(definition, device=self._device)
@@ -271,13 +274,19 @@ class Predictor:
             rules=self.export.rules,
         )
 
-    def _warn_of_stale_heads(self, task_names: Collection[str]) -> None:
+    def _warn_of_heads(self, task_names: Collection[str]) -> None:
         for name in task_names:
             head = self.export.manifest.heads[name]
             if name in self.stale_tasks:
                 message = (
                     f"the head of task {name} is stale: it last changed at version {head.changed_version}, "
                     f"and the encoder is at version {self.version}"
+                )
+                warnings.warn(message, StaleHeadWarning, stacklevel=4)
+            if name in self.no_evidence_tasks:
+                message = (
+                    f"the head of task {name} is no_evidence: version {self.version} predicts the mean for "
+                    "every patient, because the federation's data has shown nothing better"
                 )
                 warnings.warn(message, StaleHeadWarning, stacklevel=4)
 

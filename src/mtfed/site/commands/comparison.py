@@ -1,4 +1,4 @@
-"""`mtfed site compare`: the federation's model against one trained on this site alone. Nothing is sent."""
+"""`mtfed site compare`: the federation's model against one trained on this site alone. No result is sent."""
 
 from collections.abc import Collection
 from pathlib import Path
@@ -41,6 +41,7 @@ def compare_models(
     tag: str | None = None,
     task_names: Collection[str] = (),
     is_shared: bool = False,
+    is_offline: bool = False,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Comparison:
     """Compare the version that has `tag` (default: the site's) on `task_names` (default: all with labels).
@@ -48,7 +49,7 @@ def compare_models(
     Unless `is_shared`, its heads are first adapted to the subjects that the local model is trained on.
     """
     state = SiteState(state_directory)
-    export = read_shared_export(state, tag=tag)
+    export = read_shared_export(state, tag=tag, is_offline=is_offline)
     definition, configuration = export.definition, state.read_configuration()
     configuration.policy.check_encoder(definition)
     directory, device = configuration.data_directory, configuration.resources.device

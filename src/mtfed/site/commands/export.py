@@ -31,8 +31,7 @@ def export_site_version(
     names the version that the coordinator last announced to the site.
     """
     state = SiteState(state_directory)
-    version = None if tag is None or is_offline else run_in_new_loop(fetch_tagged_version(state, tag))
-    export = read_shared_export(state, tag=tag, tagged_version=version)
+    export = read_shared_export(state, tag=tag, is_offline=is_offline)
     if not is_shared:
         configuration = state.read_configuration()
         configuration.policy.check_encoder(export.definition)
@@ -47,8 +46,10 @@ def export_site_version(
     return export
 
 
-def read_shared_export(state: SiteState, *, tag: str | None, tagged_version: int | None = None) -> Export:
-    record, manifest, model = read_retained_version(state, tag=tag, tagged_version=tagged_version)
+def read_shared_export(state: SiteState, *, tag: str | None, is_offline: bool = False) -> Export:
+    """Return the site's version, or that of `tag`, which the coordinator confirms unless `is_offline`."""
+    version = None if tag is None or is_offline else run_in_new_loop(fetch_tagged_version(state, tag))
+    record, manifest, model = read_retained_version(state, tag=tag, tagged_version=version)
     definition = state.read_definition().apply_specification(model.specification)
     return Export(definition, manifest, model, manifest_hash=record.manifest_hash)
 

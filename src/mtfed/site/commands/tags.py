@@ -14,7 +14,7 @@ async def fetch_tagged_version(state: SiteState, tag: str) -> int:
         check_epoch(state.read_epoch(), tags.epoch)
     except MtfedError as error:
         raise UnavailableError(
-            f"cannot confirm which version tag {tag!r} names: {error}. To export the version that it named "
+            f"cannot confirm which version tag {tag!r} names: {error}. To use the version that it named "
             "when the site last heard from the coordinator, pass --offline, or offline=True in Python"
         ) from error
     if tag not in tags.versions:
