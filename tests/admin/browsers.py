@@ -137,6 +137,6 @@ async def wait_for_text(page, selector, expected_text):
 
 
 async def sign_in(page, token):
-    await wait_for_text(page, "#sign-in", "Administration token")
+    await wait_for_text(page, "#sign-in", "Your token")
     await page.fill("#token", token)
     await page.click("#sign-in button")

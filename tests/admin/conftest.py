@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestServer
 
 from mtfed.admin.backup import create_backup
 from mtfed.coordinator.dashboard.routes import create_dashboard_routes
-from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.simulation.cluster import run_cluster
 from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation, write_sites
 from tests.admin.large_history import TOKEN, LargeHistory
@@ -58,11 +58,12 @@ def backup(shared_backup, tmp_path):
 
 @pytest.fixture
 async def large_history_url():
-    async def fetch_token_hash():
-        return hash_bytes(TOKEN.encode())
+    async def check_token(request):
+        if request.headers.get("Authorization") != f"Bearer {TOKEN}":
+            raise RequestError(ErrorCode.UNAUTHORIZED, "the token is wrong")
 
     application = web.Application()
-    application.add_routes(create_dashboard_routes(LargeHistory(), fetch_token_hash=fetch_token_hash))
+    application.add_routes(create_dashboard_routes(LargeHistory(), authorize=check_token))
     async with TestServer(application) as server:
         yield str(server.make_url("/"))
 

@@ -353,7 +353,7 @@ async def test_a_rotation_of_the_token_voids_no_invitation_that_is_being_recorde
 
     monkeypatch.setattr(AdminClient, "execute_command", rotate_after_commit)
     await cluster.admin.invite_site("alpha")
-    assert await tasks[0] == []
+    assert await tasks[0] == ([], [])
 
 
 async def test_a_certificate_of_another_authority_raises_an_alert_and_is_not_loaded(start_cluster):

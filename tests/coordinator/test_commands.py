@@ -22,9 +22,11 @@ from mtfed.coordinator.cluster import changes
 from mtfed.coordinator.cluster.command_log import MAXIMUM_SITE_COUNT, CommandLog
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import admin_api, commands, listings
+from mtfed.protocol.accounts import Author
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty
 from mtfed.protocol.errors import RequestError, UnavailableError
+from mtfed.protocol.roles import Role
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.commands.enrollment import enroll_site
@@ -216,7 +218,10 @@ async def test_two_replicas_invite_independently_up_to_the_site_limit(start_clus
     async def invite_site(view, site_id):
         log, request = CommandLog(view), admin_api.InviteRequest(token_hashes={site_id: None})
         header = commands.CommandHeader(position=log.get_position(), command_id=32 * site_id)
-        await log.execute_command(header, lambda: changes.invite_sites(view, request), authorize=lambda: None)
+        author = Author(user="admin", role=Role.ADMINISTRATOR)
+        await log.execute_command(
+            header, lambda: changes.invite_sites(view, request), authorize=lambda: author
+        )
 
     async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
         puts = {f"{SITE_PREFIX}{index}": encode(SiteRecord()) for index in range(site_count)}

@@ -88,6 +88,7 @@ async def test_a_stopped_site_compares_no_obsolete_tag(start_federation):
     assert "is not confirmed" in result.stderr
 
 
+@pytest.mark.filterwarnings("ignore:the head of task sepsis is no_evidence")
 @pytest.mark.parametrize("split", [None, "tuning", "held_out"])
 async def test_a_site_with_a_privacy_budget_is_never_tested_on_its_training_subjects(
     start_federation, tmp_path, split

@@ -1,42 +1,14 @@
 """Comparing federation.toml with a running federation, for `mtfed admin apply`."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
 from mtfed.data.schema import read_features
-from mtfed.protocol.base import Struct
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.settings import Settings
-
-
-class SettingChange(Struct, frozen=True, kw_only=True):
-    key: str
-    """The dotted TOML key."""
-    old_value: object
-    new_value: object
-    """None if the key is unset."""
-
-
-def list_changes(old_settings: Settings, new_settings: Settings) -> list[SettingChange]:
-    old_values = dict(_flatten_table(msgspec.to_builtins(old_settings)))
-    new_values = dict(_flatten_table(msgspec.to_builtins(new_settings)))
-    return [
-        SettingChange(key=".".join(path), old_value=old_values.get(path), new_value=new_values.get(path))
-        for path in sorted(old_values.keys() | new_values.keys())
-        if old_values.get(path) != new_values.get(path)
-    ]
-
-
-def _flatten_table(value: object, path: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], object]]:
-    if isinstance(value, dict):
-        for key, child in value.items():
-            yield from _flatten_table(child, (*path, key))
-    else:
-        yield path, value
 
 
 def has_model_change(federation: FederationConfiguration, definition: Definition) -> bool:

@@ -12,6 +12,7 @@ import random
 import secrets
 import shlex
 import ssl
+import urllib.parse
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -32,6 +33,7 @@ from mtfed.admin.revocations import (
     record_revocation,
 )
 from mtfed.protocol import admin_api, commands, listings, trust
+from mtfed.protocol.accounts import MAXIMUM_REASON_LENGTH, REASON_HEADER
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service, get_majority
@@ -74,14 +76,20 @@ class UnknownOutcomeError(UnavailableError):
 class AdminClient(Archive):
     """Tries the replicas in turn for `timeout_seconds`, and each at least once.
 
-    `urls` replaces the addresses in admin.toml.
+    `urls` replaces the addresses in admin.toml. The history records `reason` with each change.
     """
 
     def __init__(
-        self, admin_directory: Path, *, urls: Sequence[str] = (), timeout_seconds: float = 15.0
+        self,
+        admin_directory: Path,
+        *,
+        urls: Sequence[str] = (),
+        timeout_seconds: float = 15.0,
+        reason: str = "",
     ) -> None:
-        self._directory = AdminDirectory(admin_directory)
-        self.configuration = self._directory.read_configuration()
+        self._reason_header = {REASON_HEADER: urllib.parse.quote(validate_reason(reason))}
+        self.directory = AdminDirectory(admin_directory)
+        self.configuration = self.directory.read_configuration()
         super().__init__(self.configuration.definition_hash)
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
         self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
@@ -91,7 +99,7 @@ class AdminClient(Archive):
         """That of the last response. An old one is safe, and costs a request only after a conflict."""
 
     async def __aenter__(self) -> Self:
-        context = ssl.create_default_context(cafile=self._directory.ca_certificate)
+        context = ssl.create_default_context(cafile=self.directory.ca_certificate)
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
         return self
 
@@ -119,13 +127,13 @@ class AdminClient(Archive):
             site_id=validate_new_name("site ID", site_id),
             token=secrets.token_bytes(32),
             urls=self._advertised_urls,
-            ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
+            ca_certificate=self.directory.ca_certificate.read_text(encoding="ascii"),
         )
 
     async def register_invitations(self, invitations: Sequence[Invitation]) -> None:
         """Replace the sites' unused invitations in one command. Only the tokens' hashes reach the cluster."""
         hashes = {invitation.site_id: hash_bytes(invitation.token) for invitation in invitations}
-        directory = self._directory
+        directory = self.directory
         raise_open_file_limit()  # Each site has a lock file.
         async with self._invitation_slots, lock_invitations(directory, hashes.keys()):
             records = [prepare_invitation_record(directory, *item) for item in hashes.items()]
@@ -146,7 +154,7 @@ class AdminClient(Archive):
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id), forgets=forgets)
         revocation = Revocation(site_id=site_id, round_number=(await self.get_status()).last_round_number)
         try:
-            restore_record = record_pending_revocation(self._directory, revocation, forgets=forgets)
+            restore_record = record_pending_revocation(self.directory, revocation, forgets=forgets)
         except StorageError as error:
             raise StorageError(
                 f"{site_id} is not revoked, because a restore needs a record of it; repeat the command "
@@ -160,9 +168,7 @@ class AdminClient(Archive):
             restore_record()
             raise
         with contextlib.suppress(StorageError):  # The pending record differs only in its round number.
-            record_revocation(
-                self._directory, replace(revocation, round_number=round_number), forgets=forgets
-            )
+            record_revocation(self.directory, replace(revocation, round_number=round_number), forgets=forgets)
 
     async def pause_training(self) -> None:
         await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
@@ -227,8 +233,8 @@ class AdminClient(Archive):
     async def fetch_trust(self) -> trust.TrustRecord | None:
         return trust.follow_chain(
             (await self.call_endpoint(trust.GET_TRUST, Empty())).chain,
-            trusted=self._directory.read_trust_chain().latest,
-            ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
+            trusted=self.directory.read_trust_chain().latest,
+            ca_certificate=self.directory.ca_certificate.read_text(encoding="ascii"),
         )
 
     async def get_latest(self) -> VersionRecord:
@@ -379,7 +385,12 @@ class AdminClient(Archive):
                 url,
                 endpoint,
                 request,
-                headers={trust.ROTATION_HEADER: trust.ROTATION_VERSION, **headers, **authorization},
+                headers={
+                    trust.ROTATION_HEADER: trust.ROTATION_VERSION,
+                    **self._reason_header,
+                    **headers,
+                    **authorization,
+                },
                 timeout_seconds=timeout_seconds,
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
             )
@@ -390,11 +401,11 @@ class AdminClient(Archive):
 
     async def _send_with_token(self, send_request: _RequestSender[T], url: str) -> T:
         """Read the token for each request, so that a rotation does not interrupt a long command."""
-        token = self._directory.read_token()
+        token = self.directory.read_token()
         try:
             return await send_request(url, {"Authorization": f"Bearer {token}"})
         except RequestError as error:
-            newest_token = self._directory.read_newest_token()
+            newest_token = self.directory.read_newest_token()
             if error.code is not ErrorCode.UNAUTHORIZED or newest_token == token:
                 raise
             return await send_request(url, {"Authorization": f"Bearer {newest_token}"})
@@ -423,6 +434,14 @@ def validate_new_name(kind: str, name: str) -> str:
     if has_control_character(name):
         raise ConfigurationError(f"invalid {kind} {name!r}: it has a control character")
     return _validate_name(kind, name)
+
+
+def validate_reason(reason: str) -> str:
+    if len(reason) > MAXIMUM_REASON_LENGTH:
+        raise ConfigurationError(
+            f"the reason has {len(reason)} characters, over the limit of {MAXIMUM_REASON_LENGTH}"
+        )
+    return reason
 
 
 def _validate_name(kind: str, name: str) -> str:

@@ -67,6 +67,7 @@ class AdminDirectory:
         """The administration token, as one line of text."""
         self.revocation_directory = root / "revocations"
         self.invitation_directory = root / "invitations"
+        self.user_directory = root / "users"
         self.trust_chain = root / "trust.msgpack"
         self.dashboard_certificate = root / "dashboard-ca.pem"
         """The CA, constrained to the replicas' hosts, for browsers."""
@@ -86,6 +87,10 @@ class AdminDirectory:
         return self.token.read_text(encoding="utf-8-sig").strip()
 
     def read_authority(self) -> CertificateAuthority:
+        if not self.ca_key.exists():
+            raise ConfigurationError(
+                f"{self.root} has no ca.key; this needs the directory that `mtfed init` wrote, not a user's"
+            )
         return CertificateAuthority.parse_pem(self.ca_key.read_bytes())
 
     def read_newest_token(self) -> str:

@@ -9,6 +9,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from mtfed.admin.accounts import restore_accounts
 from mtfed.admin.backup import OfflineArchive, list_temporary_blobs
 from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
@@ -41,6 +42,7 @@ async def restore_cluster(
     addresses: Sequence[ReplicaAddress] = (),
     minimum_epoch: int = 1,
     is_drill: bool = False,
+    reason: str = "",
 ) -> AdminConfiguration:
     """Write the replica directories of a new epoch, and point admin.toml at them.
 
@@ -68,6 +70,7 @@ async def restore_cluster(
         trust_chain = admin.merge_trust_chain(seed.get_trust_chain(archive.dump))
         finish_published_rotation(admin, trust_chain, is_drill=is_drill)
         dump = await _renew_signatures(archive, admin, trust_chain.latest)
+        dump = restore_accounts(admin, dump, epoch=configuration.epoch, reason=reason)
         restored_dump, new_blobs = seed.create_restored_dump(
             reapply_revocations(admin, dump), epoch=configuration.epoch, trust_chain=trust_chain
         )

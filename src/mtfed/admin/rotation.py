@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from mtfed.admin.accounts import revoke_foreign_users
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import (
@@ -39,19 +40,20 @@ _RESTART_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.25
 
 
-async def rotate_token(admin_directory: Path) -> list[str]:
+async def rotate_token(admin_directory: Path, *, reason: str = "") -> tuple[list[str], list[str]]:
     """Replace the administration token. A majority of the replicas must be ready.
 
-    A thief of the former one may have issued invitations, so void each unused one that `admin_directory`
-    has no record of, and return the sites of those.
+    A thief of the former one may have issued invitations and accounts, so void each account and each unused
+    invitation that `admin_directory` has no record of. Return the sites and the users of those.
     """
-    site_ids = []
-    async with _start_rotation(admin_directory) as rotation:
+    site_ids, user_names = [], []
+    async with _start_rotation(admin_directory, reason) as rotation:
         path = rotation.admin.token
         for token in _iterate_secrets(rotation.admin, path, create_token):
             if rotation.current.admin_token_hash != (token_hash := hash_token(token)):
                 await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
             await rotation.synchronize_replicas()
+            user_names += await revoke_foreign_users(rotation.client)
             async with lock_invitations(rotation.admin):
                 own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
                 for site_id, site in get_sites(await rotation.client.dump_metadata()).items():
@@ -59,12 +61,12 @@ async def rotate_token(admin_directory: Path) -> list[str]:
                         await rotation.client.void_invitation(site_id)
                         site_ids.append(site_id)
             replace_durably(get_pending_path(path), path)
-    return site_ids
+    return site_ids, user_names
 
 
-async def rotate_signing_key(admin_directory: Path) -> int:
+async def rotate_signing_key(admin_directory: Path, *, reason: str = "") -> int:
     """Replace the key that signs versions, and return the last version that the former key can sign."""
-    async with _start_rotation(admin_directory) as rotation:
+    async with _start_rotation(admin_directory, reason) as rotation:
         await rotation.require_all_replicas()
         path = rotation.admin.signing_key
         for private_key in _iterate_secrets(rotation.admin, path, lambda: secrets.token_bytes(32)):
@@ -78,17 +80,19 @@ async def rotate_signing_key(admin_directory: Path) -> int:
 
 
 async def rotate_authority(
-    admin_directory: Path, *, report_progress: ProgressCallback = ignore_progress
+    admin_directory: Path, *, reason: str = "", report_progress: ProgressCallback = ignore_progress
 ) -> None:
     """Replace the CA and every replica's certificate. Each replica restarts twice, one at a time."""
     admin = AdminDirectory(admin_directory)
     # Each CA needs a client of its own, which trusts it.
     for _ in range(1 + (admin.read_pending_secret(admin.ca_key) is not None)):
-        await _rotate_authority_once(admin_directory, report_progress)
+        await _rotate_authority_once(admin_directory, reason, report_progress)
 
 
-async def _rotate_authority_once(admin_directory: Path, report_progress: ProgressCallback) -> None:
-    async with _start_rotation(admin_directory) as rotation:
+async def _rotate_authority_once(
+    admin_directory: Path, reason: str, report_progress: ProgressCallback
+) -> None:
+    async with _start_rotation(admin_directory, reason) as rotation:
         await rotation.require_all_replicas()
         rotation.client.report_progress = report_progress
         admin = rotation.admin
@@ -169,8 +173,8 @@ async def _publish_signing_key(rotation: "_Rotation", public_key: bytes) -> None
 
 
 @contextlib.asynccontextmanager
-async def _start_rotation(admin_directory: Path) -> AsyncIterator["_Rotation"]:
-    async with AdminClient(admin_directory) as client:
+async def _start_rotation(admin_directory: Path, reason: str) -> AsyncIterator["_Rotation"]:
+    async with AdminClient(admin_directory, reason=reason) as client:
         with lock_directory(admin_directory):
             admin = AdminDirectory(admin_directory)
             chain = (await client.call_endpoint(trust.GET_TRUST, Empty())).chain

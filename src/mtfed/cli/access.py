@@ -36,8 +36,11 @@ AdminDirectoryOption = Annotated[
     typer.Option(
         envvar="MTFED_ADMIN_DIRECTORY",
         callback=_check_admin_directory,
-        help="The `admin` directory that `mtfed init` wrote.",
+        help="The directory that `mtfed init` or `mtfed admin user add` wrote.",
     ),
+]
+ReasonOption = Annotated[
+    str, typer.Option(help="Why you make this change, for `mtfed admin history`.", show_default=False)
 ]
 BackupOption = Annotated[
     Path | None, typer.Option("--backup", help="Read this backup directory instead of the running cluster.")
@@ -57,12 +60,14 @@ def make_synchronous(command: Callable[..., Coroutine[Any, Any, None]]) -> Calla
     return functools.wraps(command)(lambda **options: asyncio.run(command(**options)))
 
 
-def run_with_client(admin_directory: Path, operation: "Callable[[AdminClient], Awaitable[T]]") -> T:
+def run_with_client(
+    admin_directory: Path, operation: "Callable[[AdminClient], Awaitable[T]]", *, reason: str = ""
+) -> T:
     """Run `operation`, which prints nothing, on the cluster, and show its progress."""
     from mtfed.admin.client import AdminClient
 
     async def run_operation() -> T:
-        async with AdminClient(admin_directory) as client:
+        async with AdminClient(admin_directory, reason=reason) as client:
             with show_progress() as client.report_progress:
                 return await operation(client)
 

@@ -11,6 +11,7 @@ import typer
 from mtfed.cli.access import (
     DEFAULT_ADMIN_DIRECTORY,
     AdminDirectoryOption,
+    ReasonOption,
     ReplicasOption,
     make_synchronous,
     run_with_client,
@@ -21,6 +22,7 @@ from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.setting_changes import list_changes
 
 if TYPE_CHECKING:
     from mtfed.admin.client import AdminClient
@@ -90,6 +92,7 @@ def invite_sites(
     output_path: Annotated[
         Path | None, typer.Option("--output", help="The file to write, for a single site.")
     ] = None,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Write a one-time invitation for each new site, or for one that needs a new key."""
@@ -124,7 +127,7 @@ def invite_sites(
             print_line(f"  {shlex.join(departed_ids)}")
         if not paths:
             return
-    run_with_client(admin_directory, lambda client: write_invitations(client, paths))
+    run_with_client(admin_directory, lambda client: write_invitations(client, paths), reason=reason)
     site_id, path = next(iter(paths.items()))
     if len(paths) == 1:
         print_line(
@@ -143,7 +146,8 @@ def prepare_dashboard_access(admin_directory: AdminDirectoryOption = DEFAULT_ADM
     from mtfed.admin.directory import AdminDirectory
 
     admin = AdminDirectory(admin_directory)
-    admin.write_dashboard_certificate()
+    if admin.ca_key.exists():  # A user's directory has a copy of the certificate.
+        admin.write_dashboard_certificate()
     _print_dashboard_access(admin)
 
 
@@ -153,12 +157,15 @@ def revoke_site(
     forgets: Annotated[
         bool, typer.Option("--forget", help="Also replace the model by one that is trained without the site.")
     ] = False,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Make every replica refuse a site's key and invitation. Quorums stay as they are."""
     from mtfed.admin.listings import list_influenced_tags
 
-    run_with_client(admin_directory, lambda client: client.revoke_site(site_id, forgets=forgets))
+    run_with_client(
+        admin_directory, lambda client: client.revoke_site(site_id, forgets=forgets), reason=reason
+    )
     print_line(f"Revoked {site_id}. Quorums stay as they are until `mtfed admin apply`.")
     print_line(f"The versions that contain its updates: mtfed versions --site {shlex.quote(site_id)}")
     if forgets:
@@ -192,30 +199,38 @@ def export_manifests(
 
 
 @app.command("pause")
-def pause_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def pause_rounds(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Open no further round. A round that is open finishes."""
-    run_with_client(admin_directory, lambda client: client.pause_training())
+    run_with_client(admin_directory, lambda client: client.pause_training(), reason=reason)
     print_line("Paused. An open round finishes, and no other opens until `mtfed admin resume`.")
 
 
 @app.command("resume")
-def resume_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def resume_rounds(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Open rounds again after `admin pause`."""
-    run_with_client(admin_directory, lambda client: client.resume_training())
+    run_with_client(admin_directory, lambda client: client.resume_training(), reason=reason)
     print_line("Resumed.")
 
 
 @app.command("retrain")
-def request_retraining(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def request_retraining(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Start a training cycle with the next round. Its model is served if a comparison prefers it."""
-    run_with_client(admin_directory, lambda client: client.request_retraining())
+    run_with_client(admin_directory, lambda client: client.request_retraining(), reason=reason)
     print_line("The next round starts a training cycle.")
 
 
 @app.command("exclude-absent")
-def exclude_absent_sites(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def exclude_absent_sites(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Recompute the quorums without the sites that cannot take part. Each rejoins when it returns."""
-    site_ids = run_with_client(admin_directory, lambda client: client.exclude_absent_sites())
+    site_ids = run_with_client(admin_directory, lambda client: client.exclude_absent_sites(), reason=reason)
     print_line(f"Excluded until they return: {', '.join(site_ids) or 'no site'}.")
     print_line("The default quorums now follow the other sites. Those set in federation.toml stay.")
 
@@ -225,16 +240,17 @@ def exclude_absent_sites(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_D
 async def apply_settings(
     federation_path: FederationArgument,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the changes.")] = False,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Put an edited federation.toml and features.csv in force from the next round, with new quorums."""
-    from mtfed.admin.changes import check_fixed_keys, has_model_change, list_changes
+    from mtfed.admin.changes import check_fixed_keys, has_model_change
     from mtfed.admin.client import AdminClient
     from mtfed.admin.initial_weights import check_initial_weights
 
     federation = read_toml(federation_path, FederationConfiguration)
     settings = federation.get_settings()
-    async with AdminClient(admin_directory) as client:
+    async with AdminClient(admin_directory, reason=reason) as client:
         status = await client.get_status()
         manifest = await client.get_manifest(status.latest.version)
         definition = await client.read_definition(manifest)
@@ -293,13 +309,16 @@ def tag_version(
     tag: TagArgument,
     version: Annotated[int, typer.Argument(min=0, max=10**12, metavar="VERSION", show_default=False)],
     allows_move: Annotated[bool, typer.Option("--move", help="Move the tag if it already exists.")] = False,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Name a version. Every site keeps a tagged version, and can export it by that name."""
     from mtfed.admin import tags
 
     untrained_tasks = run_with_client(
-        admin_directory, lambda client: tags.tag_version(client, tag, version, allows_move=allows_move)
+        admin_directory,
+        lambda client: tags.tag_version(client, tag, version, allows_move=allows_move),
+        reason=reason,
     )
     if untrained_tasks:
         print_warning(f"version {version} has no prediction for {', '.join(untrained_tasks)}")
@@ -308,7 +327,11 @@ def tag_version(
 
 
 @app.command("untag")
-def delete_tag(tag: TagArgument, admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def delete_tag(
+    tag: TagArgument,
+    reason: ReasonOption = "",
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
     """Delete a tag. Its version stays exportable by number."""
-    version = run_with_client(admin_directory, lambda client: client.delete_tag(tag))
+    version = run_with_client(admin_directory, lambda client: client.delete_tag(tag), reason=reason)
     print_line(f"Deleted tag {tag}, which named version {version}.")

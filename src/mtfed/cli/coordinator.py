@@ -12,6 +12,7 @@ from mtfed.cli import rotation
 from mtfed.cli.access import (
     DEFAULT_ADMIN_DIRECTORY,
     AdminDirectoryOption,
+    ReasonOption,
     ReplicasOption,
     make_synchronous,
     run_with_client,
@@ -20,6 +21,7 @@ from mtfed.cli.admin import print_start_commands
 from mtfed.cli.output import JsonOption, OutputDirectoryOption, print_json, print_line, show_progress
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.roles import Role
 from mtfed.runtime.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -88,6 +90,7 @@ async def restore_backup(
     is_drill: Annotated[
         bool, typer.Option("--drill", help="Only test the backup. It is implied while the cluster runs.")
     ] = False,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Write new replica directories from a backup, in a new epoch that each site must accept.
@@ -98,7 +101,7 @@ async def restore_backup(
 
     archive = open_backup(backup_directory)
     await _start_epoch(
-        archive, admin_directory, output_directory, replica_texts, minimum_epoch, is_drill=is_drill
+        archive, admin_directory, output_directory, replica_texts, minimum_epoch, reason, is_drill=is_drill
     )
 
 
@@ -118,6 +121,7 @@ async def recover_from_survivors(
     accepts_data_loss: Annotated[
         bool, typer.Option("--accept-data-loss", help="Do not ask for confirmation.")
     ] = False,
+    reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Start a new epoch from the surviving disks after a majority of the replicas is permanently lost.
@@ -155,7 +159,9 @@ async def recover_from_survivors(
         )
         if not accepts_data_loss:
             typer.confirm("Is the majority permanently lost, and do you accept these risks?", abort=True)
-        await _start_epoch(recovery.archive, admin_directory, output_directory, replica_texts, minimum_epoch)
+        await _start_epoch(
+            recovery.archive, admin_directory, output_directory, replica_texts, minimum_epoch, reason
+        )
 
 
 async def _start_epoch(
@@ -164,14 +170,16 @@ async def _start_epoch(
     output_directory: Path,
     replica_texts: list[str] | None,
     minimum_epoch: int,
+    reason: str,
     *,
     is_drill: bool = False,
 ) -> None:
     from mtfed.admin.addresses import parse_addresses
     from mtfed.admin.client import AdminClient
     from mtfed.admin.restore import restore_cluster
+    from mtfed.storage.seed import get_accounts
 
-    async with AdminClient(admin_directory, timeout_seconds=0) as client:
+    async with AdminClient(admin_directory, timeout_seconds=0, reason=reason) as client:
         is_drill = is_drill or await client.is_cluster_ready()
     with show_progress() as archive.report_progress:
         configuration = await restore_cluster(
@@ -181,6 +189,7 @@ async def _start_epoch(
             addresses=parse_addresses(replica_texts or []),
             minimum_epoch=minimum_epoch,
             is_drill=is_drill,
+            reason=reason,
         )
     version = archive.versions[-1].version
     if is_drill:
@@ -197,6 +206,10 @@ async def _start_epoch(
     print_start_commands(output_directory, configuration.replicas)
     print_line(f"\nRepeat each `admin apply` that came after version {version}, and every unused invitation.")
     print_line(f"The keys that were revoked or replaced with {admin_directory} stay invalid.")
+    if names := [
+        name for name, item in get_accounts(archive.dump).users.items() if item.role is Role.OPERATOR
+    ]:
+        print_line(f"Have each operator repeat later revocations and key replacements: {', '.join(names)}.")
     print_line(
         f"Each site's operator then runs: mtfed site accept-epoch {configuration.epoch} --state-directory DIR"
     )

@@ -10,6 +10,7 @@ from typing import Annotated, NoReturn
 import typer
 
 from mtfed.cli import (
+    accounts,
     admin,
     coordinator,
     data,
@@ -38,6 +39,8 @@ app = typer.Typer(
 app.add_typer(simulation.app)
 app.command("init")(admin.initialize_federation)
 app.add_typer(coordinator.app, name="coordinator")
+admin.app.add_typer(accounts.app, name="user")
+admin.app.command("history")(accounts.show_history)
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
 data.app.command("import")(data_import.import_data)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption
+from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, ReasonOption
 from mtfed.cli.output import print_line, show_progress
 
 app = typer.Typer()
@@ -41,12 +41,16 @@ def rotate_replica_certificates(
 
 
 @app.command("rotate-authority")
-def rotate_authority(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def rotate_authority(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Replace the certificate authority and every replica's certificate. Sites follow by themselves."""
     from mtfed.admin import rotation
 
     with show_progress() as report_progress:
-        asyncio.run(rotation.rotate_authority(admin_directory, report_progress=report_progress))
+        asyncio.run(
+            rotation.rotate_authority(admin_directory, reason=reason, report_progress=report_progress)
+        )
     print_line("Rotated the certificate authority.", style="bold")
     print_line("The replicas refuse the former one, and each site does from its next contact on.")
     print_line("Give Prometheus the new ca.pem, and browsers the new dashboard-ca.pem.")
@@ -54,11 +58,13 @@ def rotate_authority(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIREC
 
 
 @app.command("rotate-signing-key")
-def rotate_signing_key(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+def rotate_signing_key(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
     """Replace the key that signs versions. Sites follow by themselves, and earlier versions stay valid."""
     from mtfed.admin import rotation
 
-    last_version = asyncio.run(rotation.rotate_signing_key(admin_directory))
+    last_version = asyncio.run(rotation.rotate_signing_key(admin_directory, reason=reason))
     print_line(
         f"Rotated the signing key. The former one is invalid after version {last_version}.", style="bold"
     )
@@ -66,12 +72,16 @@ def rotate_signing_key(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIR
 
 
 @app.command("rotate-token")
-def rotate_token(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
-    """Replace the administration token, which also ends every dashboard session."""
+def rotate_token(
+    reason: ReasonOption = "", admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
+) -> None:
+    """Replace the administration token, which also ends its dashboard sessions."""
     from mtfed.admin import rotation
 
-    site_ids = asyncio.run(rotation.rotate_token(admin_directory))
+    site_ids, user_names = asyncio.run(rotation.rotate_token(admin_directory, reason=reason))
     print_line(f"Rotated the token. The new one is in {admin_directory / 'token'}.", style="bold")
+    if user_names:
+        print_line(f"Revoked the users that {admin_directory} has not added: {', '.join(user_names)}.")
     if site_ids:
         print_line(
             f"Voided the unused invitations that {admin_directory} has not issued: {', '.join(site_ids)}. "

@@ -25,12 +25,8 @@ from aiohttp.typedefs import Handler
 from mtfed import codec
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.admin_access import AdminAccess
 from mtfed.coordinator.api.admin_routes import AdminRoutes
-from mtfed.coordinator.api.authentication import (
-    authorize_admin,
-    fetch_admin_token_hash,
-    require_current_token,
-)
 from mtfed.coordinator.api.health_routes import create_health_routes
 from mtfed.coordinator.api.peer_routes import create_peer_routes
 from mtfed.coordinator.api.site_routes import SiteRoutes
@@ -66,6 +62,7 @@ from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError, UnavailableError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
+from mtfed.protocol.roles import Role
 from mtfed.runtime.allocator import reuse_large_buffers
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.storage import sqlite, tls
@@ -228,13 +225,12 @@ class _Replica:
         )
 
         self._status = status = StatusReporter(view, history, peers, election, monitor, health, alerts)
-        authorize = functools.partial(authorize_admin, health, credentials)
-        fetch_token_hash = functools.partial(fetch_admin_token_hash, health, view, credentials)
+        access = AdminAccess(health, view, credentials)
         admin_routes = [
             *AdminRoutes(
-                view, history, replicator, listings, monitor, migrator, status, authorize
+                view, history, replicator, listings, monitor, migrator, status, access
             ).create_routes(),
-            *create_trust_routes(configuration, view, history, credentials, authorize=authorize),
+            *create_trust_routes(configuration, view, history, credentials, access),
         ]
         self._peer_routes = create_peer_routes(health, replicator, monitor, self._disk_monitor)
         self._api_routes = [
@@ -250,7 +246,7 @@ class _Replica:
                 answer_ingest,
                 metrics,
             ).create_routes(),
-            *require_current_token(admin_routes, fetch_token_hash),
+            *admin_routes,
             *create_health_routes(
                 health,
                 view,
@@ -265,7 +261,7 @@ class _Replica:
             ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, status),
-                fetch_token_hash=fetch_token_hash,
+                authorize=functools.partial(access.confirm_request, role=Role.VIEWER),
             ),
         ]
 

@@ -1,4 +1,4 @@
-"""The administration API. Requests carry `Authorization: Bearer <administration token>`."""
+"""The administration API. Requests carry `Authorization: Bearer <token>`."""
 
 from collections.abc import Sequence
 from typing import Annotated, Literal
@@ -8,10 +8,11 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
 from mtfed.protocol.commands import CommandEndpoint
-from mtfed.protocol.endpoint import Empty, Endpoint
+from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.manifest import RoundResult, VersionRecord
+from mtfed.protocol.roles import AdminEndpoint, Role
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
@@ -226,19 +227,19 @@ def format_names(names: Sequence[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
-INVITE = CommandEndpoint("/v1/admin/invite", InviteRequest)
-REVOKE = CommandEndpoint("/v1/admin/revoke", RevokeRequest)
-PAUSE = CommandEndpoint("/v1/admin/pause", PauseRequest)
-RETRAIN = CommandEndpoint("/v1/admin/retrain", Empty)
-APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest)
-EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty)
+INVITE = CommandEndpoint("/v1/admin/invite", InviteRequest, role=Role.OPERATOR)
+REVOKE = CommandEndpoint("/v1/admin/revoke", RevokeRequest, role=Role.OPERATOR)
+PAUSE = CommandEndpoint("/v1/admin/pause", PauseRequest, role=Role.OPERATOR)
+RETRAIN = CommandEndpoint("/v1/admin/retrain", Empty, role=Role.OPERATOR)
+APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest, role=Role.OPERATOR)
+EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty, role=Role.OPERATOR)
 """Withdraws the label counts of the members that cannot take part, until they register again."""
-GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)
-LIST_ROUNDS = Endpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse)
-LIST_VERSIONS = Endpoint(
-    "/v1/admin/versions", SITE_LIST_VERSIONS.request_type, SITE_LIST_VERSIONS.response_type
+GET_STATUS = AdminEndpoint("/v1/admin/status", Empty, ClusterStatus, role=Role.VIEWER)
+LIST_ROUNDS = AdminEndpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse, role=Role.VIEWER)
+LIST_VERSIONS = AdminEndpoint(
+    "/v1/admin/versions", SITE_LIST_VERSIONS.request_type, SITE_LIST_VERSIONS.response_type, role=Role.VIEWER
 )
-DUMP_METADATA = Endpoint("/v1/admin/metadata", Empty, MetadataDump)
+DUMP_METADATA = AdminEndpoint("/v1/admin/metadata", Empty, MetadataDump, role=Role.OPERATOR)
 
 BLOB_PATH = "/v1/admin/blobs/{key}"
-"""GET, with `str(BlobKey)` as the key."""
+"""GET, with `str(BlobKey)` as the key. A site's update needs an operator, and any other blob a viewer."""

@@ -13,8 +13,9 @@ import msgspec
 from msgspec import Meta
 
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
-from mtfed.protocol.endpoint import Empty, Endpoint, RequestT
+from mtfed.protocol.endpoint import Empty, RequestT
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.roles import AdminEndpoint, Role
 
 COMMAND_HEADER = "Mtfed-Command"
 
@@ -69,11 +70,12 @@ class CommandResponse(Struct, frozen=True, kw_only=True):
 
 
 @dataclass(frozen=True)
-class CommandEndpoint(Endpoint[RequestT, CommandResponse]):
+class CommandEndpoint(AdminEndpoint[RequestT, CommandResponse]):
     """A request needs `COMMAND_HEADER`."""
 
     response_type: type[CommandResponse] = CommandResponse
 
 
-GET_POSITION = Endpoint("/v1/admin/next-command", Empty, LogPosition)
-CANCEL_COMMAND = Endpoint("/v1/admin/cancel-command", CommandHeader, CommandResponse)
+GET_POSITION = AdminEndpoint("/v1/admin/next-command", Empty, LogPosition, role=Role.VIEWER)
+CANCEL_COMMAND = AdminEndpoint("/v1/admin/cancel-command", CommandHeader, CommandResponse, role=Role.VIEWER)
+"""It commits a barrier, except for a viewer, who has no command to cancel."""

@@ -70,6 +70,7 @@ class ErrorCode(enum.StrEnum):
     BAD_REQUEST = "bad_request"
     PROTOCOL_MISMATCH = "protocol_mismatch"
     UNAUTHORIZED = "unauthorized"
+    FORBIDDEN = "forbidden"
     REVOKED = "revoked"
     NOT_FOUND = "not_found"
     NOT_CAUGHT_UP = "not_caught_up"
@@ -98,6 +99,7 @@ _HTTP_STATUSES = {
     ErrorCode.BAD_REQUEST: 400,
     ErrorCode.PROTOCOL_MISMATCH: 400,
     ErrorCode.UNAUTHORIZED: 401,
+    ErrorCode.FORBIDDEN: 403,
     ErrorCode.REVOKED: 403,
     ErrorCode.NOT_MEMBER: 403,
     ErrorCode.NOT_FOUND: 404,

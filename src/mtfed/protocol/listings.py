@@ -4,7 +4,8 @@ import msgspec
 
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, decode
 from mtfed.protocol.commands import CommandEndpoint
-from mtfed.protocol.endpoint import Empty, Endpoint
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.roles import AdminEndpoint, Role
 from mtfed.protocol.site_api import VersionsRequest
 from mtfed.protocol.validation import MetricSummary, ValidationSummary, VersionValidation
 
@@ -48,10 +49,12 @@ class ValidationResponse(Struct, frozen=True, kw_only=True):
     versions: list[VersionValidation]
 
 
-GET_TAGS = Endpoint("/v1/admin/tags", Empty, Tags)
-SET_TAG = CommandEndpoint("/v1/admin/tag", TagRequest)
-LIST_CONTRIBUTIONS = Endpoint("/v1/admin/contributions", ContributionsRequest, ContributionsResponse)
-LIST_VALIDATION = Endpoint("/v1/admin/validation", VersionsRequest, ValidationResponse)
+GET_TAGS = AdminEndpoint("/v1/admin/tags", Empty, Tags, role=Role.VIEWER)
+SET_TAG = CommandEndpoint("/v1/admin/tag", TagRequest, role=Role.APPROVER)
+LIST_CONTRIBUTIONS = AdminEndpoint(
+    "/v1/admin/contributions", ContributionsRequest, ContributionsResponse, role=Role.VIEWER
+)
+LIST_VALIDATION = AdminEndpoint("/v1/admin/validation", VersionsRequest, ValidationResponse, role=Role.VIEWER)
 
 
 # These structs name only the fields of a `Manifest` that a listing needs. The decoder skips the others.

@@ -13,7 +13,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Struct, encode
-from mtfed.protocol.endpoint import Empty, Endpoint
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.roles import AdminEndpoint, Role
 
 SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 ROTATION_HEADER = "Mtfed-Rotation"
@@ -115,6 +116,6 @@ class InstallRequest(Struct, frozen=True, kw_only=True):
         return encode(("mtfed installation 1", replace(self, signature=b"")))
 
 
-GET_TRUST = Endpoint("/v1/admin/trust", Empty, TrustStatus)
-INSTALL_FILE = Endpoint("/v1/admin/trust/install", InstallRequest, Empty)
-PUBLISH_TRUST = Endpoint("/v1/admin/trust/publish", TrustRecord, Empty)
+GET_TRUST = AdminEndpoint("/v1/admin/trust", Empty, TrustStatus, role=Role.VIEWER)
+INSTALL_FILE = AdminEndpoint("/v1/admin/trust/install", InstallRequest, Empty, role=Role.ADMINISTRATOR)
+PUBLISH_TRUST = AdminEndpoint("/v1/admin/trust/publish", TrustRecord, Empty, role=Role.ADMINISTRATOR)

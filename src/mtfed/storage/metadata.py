@@ -66,10 +66,10 @@ class MetadataStore(Protocol):
         """Discard the history below `revision`."""
 
 
-async def iterate_pages(store: MetadataStore) -> AsyncIterator[list[Entry]]:
-    """Yield all entries, in requests of a bounded size. Each page has its own revision."""
+async def iterate_pages(store: MetadataStore, prefix: str = "") -> AsyncIterator[list[Entry]]:
+    """Yield the entries with `prefix`, in requests of a bounded size. Each page has its own revision."""
     first_key = None
-    while entries := (await store.get_range("", first_key=first_key, limit=_PAGE_SIZE)).entries:
+    while entries := (await store.get_range(prefix, first_key=first_key, limit=_PAGE_SIZE)).entries:
         yield entries
         first_key = entries[-1].key + "\0"
 

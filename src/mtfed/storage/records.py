@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from mtfed.protocol.accounts import Author, ChangeRecord
 from mtfed.protocol.base import (
     Count,
     Digest,
@@ -43,6 +44,8 @@ TAGS_KEY = "live/tags"
 """It holds `mtfed.protocol.listings.Tags`, and is absent until the first version is tagged."""
 TRUST_KEY = "live/trust"
 """The `TrustChain`. It is absent until the first rotation."""
+ACCOUNTS_KEY = "live/accounts"
+"""It holds `Accounts`, and is absent until the first user is added."""
 LAST_COMMAND_KEY = "live/last-command"
 """Every administrative command writes it. Its value is empty, like the next two: only the revision counts."""
 BARRIER_KEY = "live/command-barrier"
@@ -61,9 +64,12 @@ HISTORY_PREFIX = "history/"
 RESULT_PREFIX = "history/rounds/"
 VERSION_PREFIX = "history/versions/"
 
+CHANGE_PREFIX = "changes/"
+"""The `ChangeRecord`s of all epochs, in their order. They are written once."""
 _COMMAND_PREFIX = "commands/"
 """The `CommandRecord`s of this epoch, by command ID. They are written once, and are in no backup."""
 
+_MAXIMUM_DESCRIPTION_LENGTH = 8000
 _PENDING_ROUND_NUMBER = 10**12 - 1
 """It is above every round's number, so the end of a round discards no blob or transfer that has it."""
 
@@ -284,6 +290,16 @@ def format_history_key(prefix: str, number: int) -> str:
 
 def get_command_key(command_id: CommandId) -> str:
     return _COMMAND_PREFIX + command_id
+
+
+def encode_change(
+    author: Author, description: str, *, position: LogPosition, command_id: str = ""
+) -> dict[str, bytes]:
+    """Return the entry of a change that was computed at `position`, which orders any two that conflict."""
+    if len(description) > _MAXIMUM_DESCRIPTION_LENGTH:
+        description = description[:_MAXIMUM_DESCRIPTION_LENGTH] + " ..."
+    key = f"{CHANGE_PREFIX}{position.epoch:06d}/{position.revision:013d}/{command_id}"
+    return {key: encode(ChangeRecord(time=time.time(), author=author, description=description))}
 
 
 def encode_result(result: RoundResult) -> dict[str, bytes]:

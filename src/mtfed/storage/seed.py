@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.codec import Model, iterate_snapshot_parts, measure_snapshot_size
+from mtfed.protocol.accounts import Accounts, ChangeRecord
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, ReplicaPaths
 from mtfed.protocol.definition import Definition
@@ -89,6 +90,14 @@ def get_tags(dump: MetadataDump) -> Tags:
     )
 
 
+def get_accounts(dump: MetadataDump) -> Accounts:
+    return decode(dump.entries.get(records.ACCOUNTS_KEY, encode(Accounts())), Accounts)
+
+
+def list_changes(dump: MetadataDump) -> list[ChangeRecord]:
+    return [decode(value, ChangeRecord) for value in _select_values(dump, records.CHANGE_PREFIX)]
+
+
 def get_trust_chain(dump: MetadataDump) -> TrustChain:
     return decode(dump.entries.get(records.TRUST_KEY, encode(TrustChain())), TrustChain)
 
@@ -120,7 +129,13 @@ def create_restored_dump(
     """
     federation = get_federation(dump)
     assert epoch > federation.epoch, f"epoch {epoch} does not follow epoch {federation.epoch}"
-    kept_prefixes = (records.HISTORY_PREFIX, records.SITE_PREFIX, records.SETTINGS_KEY)
+    kept_prefixes = (
+        records.HISTORY_PREFIX,
+        records.CHANGE_PREFIX,
+        records.SITE_PREFIX,
+        records.SETTINGS_KEY,
+        records.ACCOUNTS_KEY,
+    )
     entries = {key: value for key, value in dump.entries.items() if key.startswith(kept_prefixes)}
     blobs = {}
     current = get_round(dump)

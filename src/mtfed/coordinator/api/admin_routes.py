@@ -1,4 +1,4 @@
-"""The handlers of `mtfed.protocol.admin_api` and `mtfed.protocol.listings`."""
+"""The handlers of `admin_api`, `accounts` and `listings` in `mtfed.protocol`."""
 
 import functools
 from collections.abc import Awaitable, Callable, Collection
@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.admin_access import AdminAccess
 from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
@@ -16,14 +17,18 @@ from mtfed.coordinator.cluster.command_log import Change, CommandLog
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol import admin_api, commands, listings
+from mtfed.protocol import accounts, admin_api, commands, listings
 from mtfed.protocol.base import decode
-from mtfed.protocol.cluster import MetadataDump, MetadataPosition
+from mtfed.protocol.cluster import BlobKind, MetadataDump, MetadataPosition
 from mtfed.protocol.endpoint import Empty, RequestT
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.roles import Role
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
 from mtfed.storage import records
+from mtfed.storage.metadata import iterate_pages
 from mtfed.storage.records import RoundRecord
+
+_CHANGE_PAGE_SIZE = 500
 
 
 @dataclass
@@ -35,13 +40,13 @@ class AdminRoutes:
     _monitor: SiteMonitor
     _migrator: Migrator
     _status: StatusReporter
-    _authorize: Callable[[web.Request], None]
+    _access: AdminAccess
 
     def __post_init__(self) -> None:
         self._commands = CommandLog(self._view)
 
     def create_routes(self) -> list[web.RouteDef]:
-        create_route = functools.partial(serving.create_route, authorize=self._authorize)
+        create_route = self._access.create_query_route
         blob_path = admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN)
         return [
             self._create_command_route(
@@ -53,6 +58,8 @@ class AdminRoutes:
             self._create_command_route(admin_api.PAUSE, changes.set_paused),
             self._create_command_route(admin_api.RETRAIN, changes.request_retraining),
             self._create_command_route(listings.SET_TAG, changes.set_tag),
+            self._create_command_route(accounts.ADD_USER, changes.add_user),
+            self._create_command_route(accounts.REVOKE_USER, changes.revoke_user),
             self._create_command_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent),
             self._create_command_route(
                 admin_api.APPLY_MODEL,
@@ -60,7 +67,9 @@ class AdminRoutes:
                 maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
             ),
             create_route(commands.GET_POSITION, self._get_position),
-            web.post(commands.CANCEL_COMMAND.path, self._cancel_command),
+            self._access.create_route(commands.CANCEL_COMMAND, self._cancel_command),
+            create_route(accounts.GET_ACCOUNTS, self._get_accounts),
+            create_route(accounts.LIST_CHANGES, self._list_changes),
             create_route(admin_api.GET_STATUS, self._get_status),
             create_route(admin_api.LIST_ROUNDS, self._list_rounds),
             create_route(admin_api.LIST_VERSIONS, self._list_versions),
@@ -79,28 +88,39 @@ class AdminRoutes:
         list_site_ids: Callable[[RequestT], Collection[str]] = lambda _: (),
         maximum_size: int | None = None,
     ) -> web.RouteDef:
-        async def handle_request(request: web.Request) -> web.Response:
-            message = await serving.read_request(
-                request, endpoint, authorize=self._authorize, maximum_size=maximum_size
-            )
-            header = commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, ""))
-            response = await self._commands.execute_command(
-                header,
+        async def execute_command(message: RequestT, request: web.Request) -> commands.CommandResponse:
+            return await self._commands.execute_command(
+                commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, "")),
                 lambda: create_change(self._view, message),
                 site_ids=list_site_ids(message),
-                authorize=lambda: self._authorize(request),
+                authorize=lambda: self._access.authorize_request(request, endpoint.role),
             )
-            return serving.create_response(response)
 
-        return web.post(endpoint.path, handle_request)
+        return self._access.create_route(endpoint, execute_command, maximum_size=maximum_size)
 
     async def _get_position(self, _: Empty) -> commands.LogPosition:
         return self._commands.get_position()
 
-    async def _cancel_command(self, request: web.Request) -> web.Response:
-        header = await serving.read_request(request, commands.CANCEL_COMMAND, authorize=self._authorize)
-        response = await self._commands.cancel_command(header, authorize=lambda: self._authorize(request))
-        return serving.create_response(response)
+    async def _cancel_command(
+        self, header: commands.CommandHeader, request: web.Request
+    ) -> commands.CommandResponse:
+        authorize = functools.partial(self._access.authorize_request, request, Role.VIEWER)
+        if authorize().role is Role.VIEWER:
+            return commands.CommandResponse(result=None, position=self._commands.get_position())
+        return await self._commands.cancel_command(header, authorize=authorize)
+
+    async def _get_accounts(self, _: Empty) -> accounts.Accounts:
+        return self._view.accounts
+
+    async def _list_changes(self, request: accounts.ChangesRequest) -> accounts.ChangesResponse:
+        prefix = records.CHANGE_PREFIX
+        listing = await self._view.store.get_range(
+            prefix, first_key=f"{prefix}{request.cursor}\0", limit=_CHANGE_PAGE_SIZE
+        )
+        return accounts.ChangesResponse(
+            changes=[decode(entry.value, accounts.ChangeRecord) for entry in listing.entries],
+            cursor=listing.entries[-1].key.removeprefix(prefix) if listing.entries else request.cursor,
+        )
 
     async def _exclude_absent(self, view: ClusterView, _: Empty) -> Change:
         if self._monitor.get_context().is_recovering:
@@ -127,7 +147,6 @@ class AdminRoutes:
         return VersionsResponse(versions=tuple(versions))
 
     async def _get_tags(self, _: Empty) -> listings.Tags:
-        await self._view.synchronize_revision()
         return self._view.tags
 
     async def _list_contributions(
@@ -152,11 +171,15 @@ class AdminRoutes:
             for result in page:
                 if result.round_number <= last_round:
                     entries |= records.encode_result(result)
+        async for changes_page in iterate_pages(self._view.store, records.CHANGE_PREFIX):
+            entries |= {item.key: item.value for item in changes_page if item.revision <= listing.revision}
         return MetadataDump(entries=entries, position=MetadataPosition(term=term, revision=listing.revision))
 
     async def _download_blob(self, request: web.Request) -> web.StreamResponse:
-        self._authorize(request)
+        await self._access.confirm_request(request, Role.VIEWER)
         key = serving.parse_blob_key(request)
+        if key.kind is BlobKind.UPDATE:  # Without masks, it shows one site's result.
+            self._access.authorize_request(request, Role.OPERATOR)
         if await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request)):
             raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no blob {key}")
         return await serving.send_file(request, self._replicator.blobs.get_path(key))

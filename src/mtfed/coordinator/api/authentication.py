@@ -1,17 +1,13 @@
-"""Who may call a replica: signed site requests, rate limits and the administration token."""
+"""Which sites may call a replica: signed requests and rate limits."""
 
 import base64
-import hmac
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
 
 from aiohttp import web
 
 from mtfed.coordinator.api.token_bucket import TokenBucket
-from mtfed.coordinator.cluster.credentials import Credentials
-from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import Digest, T, decode, hash_bytes
+from mtfed.protocol.base import T, decode
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.signing import create_request_statement, verify_signature
 from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, Caller, CallerIdentity
@@ -19,42 +15,6 @@ from mtfed.storage.records import SiteRecord
 
 REQUESTS_PER_SECOND = 200.0
 REQUEST_BURST = 1000.0
-
-
-def has_admin_token(request: web.Request, admin_token_hash: Digest) -> bool:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    is_valid = hmac.compare_digest(hash_bytes(token.encode(errors="replace")), admin_token_hash)
-    return scheme.lower() == "bearer" and is_valid
-
-
-def authorize_admin(health: ReplicaHealth, credentials: Credentials, request: web.Request) -> None:
-    health.require_ready()  # Otherwise the replica may not know the current token.
-    if not has_admin_token(request, credentials.get_admin_token_hash()):
-        raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
-
-
-async def fetch_admin_token_hash(
-    health: ReplicaHealth, view: ClusterView, credentials: Credentials
-) -> Digest:
-    """Return the hash of the token in force. A replica that was just cut off is ready, but may lack it."""
-    with health.translate_store_errors():
-        await view.synchronize_revision()
-    return credentials.get_admin_token_hash()
-
-
-def require_current_token(
-    routes: Iterable[web.RouteDef], fetch_token_hash: Callable[[], Awaitable[Digest]]
-) -> list[web.RouteDef]:
-    """Make the `authorize_admin` calls of `routes` see each rotation that preceded the request."""
-
-    def wrap_route(route: web.RouteDef) -> web.RouteDef:
-        async def handle_request(request: web.Request) -> web.StreamResponse:
-            await fetch_token_hash()
-            return await route.handler(request)
-
-        return web.RouteDef(route.method, route.path, handle_request, route.kwargs)
-
-    return [wrap_route(route) for route in routes]
 
 
 def parse_caller(request: web.Request, caller_type: type[T]) -> T:

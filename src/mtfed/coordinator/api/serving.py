@@ -105,32 +105,15 @@ def create_response(message: Struct, *, status: int = 200) -> web.Response:
 
 
 def create_route(
-    endpoint: Endpoint[RequestT, ResponseT],
-    handler: Callable[[RequestT], Awaitable[ResponseT]],
-    *,
-    authorize: Callable[[web.Request], None] | None = None,
+    endpoint: Endpoint[RequestT, ResponseT], handler: Callable[[RequestT], Awaitable[ResponseT]]
 ) -> web.RouteDef:
+    """Create a route that checks no credential, for the peer port. See `AdminAccess` for the others."""
+
     async def handle_request(request: web.Request) -> web.Response:
-        return create_response(await handler(await read_request(request, endpoint, authorize=authorize)))
+        check_protocol_version(request)
+        return create_response(await handler(decode(await read_body(request), endpoint.request_type)))
 
     return web.post(endpoint.path, handle_request)
-
-
-async def read_request(
-    request: web.Request,
-    endpoint: Endpoint[RequestT, ResponseT],
-    *,
-    authorize: Callable[[web.Request], None] | None,
-    maximum_size: int | None = None,
-) -> RequestT:
-    """`maximum_size` replaces the application's limit on the body of an authorized request."""
-    check_protocol_version(request)
-    if authorize is not None:
-        authorize(request)
-    body = await read_body(request if maximum_size is None else request.clone(client_max_size=maximum_size))
-    if authorize is not None:
-        authorize(request)  # The token may have been rotated while the body arrived.
-    return decode(body, endpoint.request_type)
 
 
 def has_protocol_version(request: web.Request) -> bool:

@@ -1,19 +1,18 @@
 """The handlers of `mtfed.protocol.trust`. Each change needs the CA's signature as well as the token."""
 
-from collections.abc import Callable
-
 from aiohttp import web
 
-from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.admin_access import AdminAccess
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import trust
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
+from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.storage.records import ROUND_KEY, TRUST_KEY
+from mtfed.storage.records import ROUND_KEY, TRUST_KEY, encode_change
 
 _UNSIGNED_MESSAGE = "the request is not signed by the federation's current certificate authority"
 
@@ -23,8 +22,7 @@ def create_trust_routes(
     view: ClusterView,
     history: History,
     credentials: Credentials,
-    *,
-    authorize: Callable[[web.Request], None],
+    access: AdminAccess,
 ) -> list[web.RouteDef]:
     async def get_trust(_: Empty) -> trust.TrustStatus:
         await view.synchronize_revision()
@@ -36,7 +34,8 @@ def create_trust_routes(
             is None,
         )
 
-    async def install_file(request: trust.InstallRequest) -> Empty:
+    async def install_file(request: trust.InstallRequest, http_request: web.Request) -> Empty:
+        _check_rotation_version(http_request)
         generation = (await get_trust(Empty())).chain.generation
         statement = request.create_statement()
         if not trust.is_ca_signature(credentials.get_ca_certificate(), request.signature, statement):
@@ -60,26 +59,37 @@ def create_trust_routes(
         if is_new_key and record.retired_keys[-1].last_version != latest_version:
             raise RequestError(ErrorCode.LATE, f"the former key has since signed version {latest_version}")
 
-    async def publish_record(record: trust.TrustRecord) -> Empty:
+    def describe_rotation(record: trust.TrustRecord) -> str:
+        if record.public_key != (view.trust.latest or history.definition).public_key:
+            return "rotated the signing key"
+        if record.admin_token_hash not in (None, credentials.get_admin_token_hash()):
+            return "rotated the administration token"
+        return "rotated the certificate authority"
+
+    async def publish_record(record: trust.TrustRecord, request: web.Request) -> Empty:
+        _check_rotation_version(request)
+        author = access.authorize_request(request, trust.PUBLISH_TRUST.role)
         await view.synchronize_revision()
         while record not in view.trust.records:
             check_record(record)
             chain = trust.TrustChain(records=(*view.trust.records, record))
+            position = LogPosition(epoch=view.federation.epoch, revision=view.revision)
+            puts = encode_change(author, describe_rotation(record), position=position)
             conditions = view.get_conditions(TRUST_KEY, ROUND_KEY)
-            await view.commit_transaction(conditions=conditions, puts={TRUST_KEY: encode(chain)})
+            await view.commit_transaction(conditions=conditions, puts=puts | {TRUST_KEY: encode(chain)})
         return Empty()
 
-    def authorize_change(request: web.Request) -> None:
-        authorize(request)
-        if request.headers.get(trust.ROTATION_HEADER) != trust.ROTATION_VERSION:
-            raise RequestError(
-                ErrorCode.PROTOCOL_MISMATCH,
-                f"nothing was changed, because the request's {trust.ROTATION_HEADER} header is not "
-                f"{trust.ROTATION_VERSION}; install the coordinator's release of mtfed",
-            )
-
     return [
-        serving.create_route(trust.GET_TRUST, get_trust, authorize=authorize),
-        serving.create_route(trust.INSTALL_FILE, install_file, authorize=authorize_change),
-        serving.create_route(trust.PUBLISH_TRUST, publish_record, authorize=authorize_change),
+        access.create_query_route(trust.GET_TRUST, get_trust),
+        access.create_route(trust.INSTALL_FILE, install_file),
+        access.create_route(trust.PUBLISH_TRUST, publish_record),
     ]
+
+
+def _check_rotation_version(request: web.Request) -> None:
+    if request.headers.get(trust.ROTATION_HEADER) != trust.ROTATION_VERSION:
+        raise RequestError(
+            ErrorCode.PROTOCOL_MISMATCH,
+            f"nothing was changed, because the request's {trust.ROTATION_HEADER} header is not "
+            f"{trust.ROTATION_VERSION}; install the coordinator's release of mtfed",
+        )

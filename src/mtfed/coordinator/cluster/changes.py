@@ -8,15 +8,31 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.accounts import (
+    ADMINISTRATOR_NAME,
+    MAXIMUM_ACCOUNT_COUNT,
+    Accounts,
+    AddUserRequest,
+    RevokeUserRequest,
+)
 from mtfed.protocol.admin_api import InviteRequest, PauseRequest, RevokeRequest
 from mtfed.protocol.base import Struct, encode
 from mtfed.protocol.commands import CommandResult
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
+from mtfed.protocol.roles import Role
+from mtfed.protocol.setting_changes import list_changes
 from mtfed.protocol.settings import Settings
 from mtfed.storage.metadata import MAXIMUM_TRANSACTION_SIZE
-from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
+from mtfed.storage.records import (
+    ACCOUNTS_KEY,
+    SETTINGS_KEY,
+    SITE_PREFIX,
+    TAGS_KEY,
+    SettingsRecord,
+    SiteRecord,
+)
 
 _KEY_OVERHEAD_SIZE = 256
 """In bytes. It bounds the framing and the checksum of a key's operations, and its share of the log's."""
@@ -29,7 +45,13 @@ async def invite_sites(view: ClusterView, request: InviteRequest) -> Change:
         )
         for site_id, token_hash in request.token_hashes.items()
     }
-    return Change(puts=puts, conditions=view.get_conditions(*puts), invited_sites=list(request.token_hashes))
+    verb = "invited" if any(request.token_hashes.values()) else "voided the invitation of"
+    return Change(
+        description=f"{verb} {', '.join(request.token_hashes)}",
+        puts=puts,
+        conditions=view.get_conditions(*puts),
+        invited_sites=list(request.token_hashes),
+    )
 
 
 async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
@@ -41,7 +63,8 @@ async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
         puts[SETTINGS_KEY] = encode(
             replace(view.settings, forgetting_count=view.settings.forgetting_count + 1)
         )
-    return Change(puts=puts, conditions=view.get_conditions(*puts))
+    description = f"revoked site {request.site_id}" + " with --forget" * request.forgets
+    return Change(description=description, puts=puts, conditions=view.get_conditions(*puts))
 
 
 def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
@@ -65,17 +88,25 @@ def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
             f"bytes, over the limit of {MAXIMUM_TRANSACTION_SIZE}. Start or revoke some of those sites",
         )
     return Change(
-        puts=puts, conditions=view.get_conditions(*puts), result=CommandResult(excluded_sites=tuple(site_ids))
+        description=f"excluded the absent sites: {', '.join(site_ids) or 'none'}",
+        puts=puts,
+        conditions=view.get_conditions(*puts),
+        result=CommandResult(excluded_sites=tuple(site_ids)),
     )
 
 
 async def set_paused(view: ClusterView, request: PauseRequest) -> Change:
-    return _replace_record(view, SETTINGS_KEY, replace(view.settings, is_paused=request.is_paused))
+    description = "paused the rounds" if request.is_paused else "resumed the rounds"
+    return _replace_record(
+        view, SETTINGS_KEY, replace(view.settings, is_paused=request.is_paused), description
+    )
 
 
 async def request_retraining(view: ClusterView, _: Empty) -> Change:
     count = (view.settings.retraining_count or 0) + 1
-    return _replace_record(view, SETTINGS_KEY, replace(view.settings, retraining_count=count))
+    return _replace_record(
+        view, SETTINGS_KEY, replace(view.settings, retraining_count=count), "requested a training cycle"
+    )
 
 
 async def set_tag(view: ClusterView, request: TagRequest) -> Change:
@@ -97,12 +128,43 @@ async def set_tag(view: ClusterView, request: TagRequest) -> Change:
                 f"a federation has at most {MAXIMUM_TAG_COUNT} tags; delete one with `mtfed admin untag`",
             )
         versions[request.tag] = request.version
+        description = f"tagged version {request.version} as {request.tag}"
     elif former_version is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"there is no tag {request.tag}")
+    else:
+        description = f"deleted tag {request.tag}"
     return Change(
+        description=description
+        + ("" if former_version is None else f", which named version {former_version}"),
         puts={TAGS_KEY: encode(Tags(versions=versions))},
         result=CommandResult(former_tag_version=former_version),
     )
+
+
+async def add_user(view: ClusterView, request: AddUserRequest) -> Change:
+    users, role = view.accounts.users, request.account.role
+    if role is Role.ADMINISTRATOR:
+        raise RequestError(ErrorCode.BAD_REQUEST, f"only the administration token has the role {role}")
+    for name in (ADMINISTRATOR_NAME, *users):
+        if name.casefold() == request.name.strip().casefold():
+            raise RequestError(ErrorCode.CONFLICT, f"user {name} already exists")
+    if len(users) >= MAXIMUM_ACCOUNT_COUNT:
+        raise RequestError(ErrorCode.TOO_LARGE, f"a federation has at most {MAXIMUM_ACCOUNT_COUNT} users")
+    record = Accounts(users=users | {request.name: request.account})
+    return _replace_record(view, ACCOUNTS_KEY, record, f"added user {request.name} as {role}")
+
+
+async def revoke_user(view: ClusterView, request: RevokeUserRequest) -> Change:
+    users = dict(view.accounts.users)
+    if (account := users.pop(request.name, None)) is None or account.token_hash != request.token_hash:
+        raise RequestError(ErrorCode.NOT_FOUND, f"user {request.name} has just been revoked")
+    return _replace_record(view, ACCOUNTS_KEY, Accounts(users=users), f"revoked user {request.name}")
+
+
+def describe_settings(old: Settings, new: Settings) -> str:
+    """Return the description of an `admin apply`."""
+    texts = (f"{item.key} from {item.old_value} to {item.new_value}" for item in list_changes(old, new))
+    return f"applied the settings, which changed {', '.join(texts) or 'no key'}"
 
 
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
@@ -122,5 +184,5 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
     )
 
 
-def _replace_record(view: ClusterView, key: str, record: Struct) -> Change:
-    return Change(puts={key: encode(record)}, conditions=view.get_conditions(key))
+def _replace_record(view: ClusterView, key: str, record: Struct, description: str) -> Change:
+    return Change(description=description, puts={key: encode(record)}, conditions=view.get_conditions(key))

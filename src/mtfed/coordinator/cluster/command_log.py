@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.accounts import Author
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.commands import CommandHeader, CommandResponse, CommandResult, LogPosition
 from mtfed.protocol.errors import ErrorCode, RequestError
@@ -28,6 +29,8 @@ _UNSEEN_SITE_COUNT = 2500
 class Change:
     """The writes of a command, computed from one revision of the view."""
 
+    description: str
+    """For the history, such as "revoked site a"."""
     puts: Mapping[str, bytes] = field(default_factory=dict)
     conditions: Mapping[str, int] = field(default_factory=dict)
     """On everything that `puts` depend on, except what only barriers change."""
@@ -39,6 +42,7 @@ class Change:
 
 class _Proposal(NamedTuple):
     command_id: str
+    author: Author
     change: Change
     is_committed: asyncio.Future[bool]
 
@@ -63,7 +67,7 @@ class CommandLog:
         create_change: Callable[[], Awaitable[Change]],
         *,
         site_ids: Collection[str] = (),
-        authorize: Callable[[], None],
+        authorize: Callable[[], Author],
     ) -> CommandResponse:
         """Commit the change, unless a barrier or an invitation of `site_ids` follows `header.position`.
 
@@ -73,23 +77,23 @@ class CommandLog:
         view, position = self._view, header.position
         ordering_keys = [BARRIER_KEY, *(INVITATION_PREFIX + site_id for site_id in site_ids)]
         while True:
-            authorize()
+            author = authorize()
             conditions = view.get_conditions(*ordering_keys)
             if position.epoch != view.federation.epoch or max(conditions.values()) > position.revision:
                 return self._create_response(await self._read_result(header.command_id))
             conditions |= view.get_conditions(TRUST_KEY)
             change = await create_change()
             change = dataclasses.replace(change, conditions={**change.conditions, **conditions})
-            if await self._propose_change(header.command_id, change) and change.result is not None:
+            if await self._propose_change(header.command_id, author, change) and change.result is not None:
                 return self._create_response(change.result)
 
     async def cancel_command(
-        self, header: CommandHeader, *, authorize: Callable[[], None]
+        self, header: CommandHeader, *, authorize: Callable[[], Author]
     ) -> CommandResponse:
         """Commit a barrier, after which the command never takes effect unless it already has."""
 
         async def create_barrier() -> Change:
-            return Change(result=None)
+            return Change(description="", result=None)
 
         return await self.execute_command(header, create_barrier, authorize=authorize)
 
@@ -102,9 +106,9 @@ class CommandLog:
         entries = (await self._view.store.get_range(records.get_command_key(command_id))).entries
         return decode(entries[0].value, CommandRecord).result if entries else None
 
-    async def _propose_change(self, command_id: str, change: Change) -> bool:
+    async def _propose_change(self, command_id: str, author: Author, change: Change) -> bool:
         """Return False if a condition of `change` has failed."""
-        self._queue.append(_Proposal(command_id, change, asyncio.get_running_loop().create_future()))
+        self._queue.append(_Proposal(command_id, author, change, asyncio.get_running_loop().create_future()))
         if self._committer is None or self._committer.done():
             self._committer = create_shared_task(self._commit_queue())
         return await self._queue[-1].is_committed
@@ -130,7 +134,7 @@ class CommandLog:
         view, group, keys = self._view, list[_Proposal](), set[str]()
         site_count = len(view.sites)
         while self._queue and len(keys) < _GROUP_SITE_COUNT:
-            _, change, is_committed = self._queue[0]
+            _, _, change, is_committed = self._queue[0]
             if group and not (change.invited_sites and keys.isdisjoint(change.puts)):
                 break
             proposal = self._queue.pop(0)
@@ -154,7 +158,7 @@ class CommandLog:
         view, position = self._view, self.get_position()
         is_near_limit = len(view.sites) > MAXIMUM_SITE_COUNT - _UNSEEN_SITE_COUNT
         conditions, puts = dict[str, int](), {LAST_COMMAND_KEY: b""}
-        for command_id, change, _ in group:
+        for command_id, author, change, _ in group:
             ordering_keys = [INVITATION_PREFIX + site_id for site_id in change.invited_sites] or [BARRIER_KEY]
             puts |= {**change.puts, **dict.fromkeys(ordering_keys, b"")}
             conditions |= change.conditions
@@ -163,4 +167,7 @@ class CommandLog:
             if change.result is not None:
                 record = CommandRecord(position=position, result=change.result)
                 puts[records.get_command_key(command_id)] = encode(record)
+                puts |= records.encode_change(
+                    author, change.description, position=position, command_id=command_id
+                )
         return await view.commit_transaction(conditions=conditions, puts=puts)

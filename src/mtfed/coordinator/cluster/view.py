@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
 from mtfed.coordinator.cluster import quorums, schedule
+from mtfed.protocol.accounts import Accounts
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
@@ -76,6 +77,7 @@ class ClusterView:
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
         self.trust = TrustChain()
+        self.accounts = Accounts()
         self.round_changed = Signal()
         """Notified when the round, the settings or the tags change."""
         self.round_changed_at = 0.0
@@ -302,6 +304,8 @@ class ClusterView:
                 self.round_changed.notify_waiters()
             case records.TRUST_KEY:
                 self.trust = decode(value, TrustChain)
+            case records.ACCOUNTS_KEY:
+                self.accounts = decode(value, Accounts)
             case records.ROUND_KEY:
                 self.round = decode(value, RoundRecord)
                 self.round_changed_at = time.monotonic()

@@ -1,4 +1,4 @@
-"""The dashboard's HTTP routes. Each is a GET. The page's files are public, and its data needs the token."""
+"""The dashboard's HTTP routes. Each is a GET. The page's files are public, and its data needs a token."""
 
 from collections.abc import Awaitable, Callable
 from importlib import resources
@@ -7,14 +7,13 @@ from pathlib import PurePosixPath
 import msgspec
 from aiohttp import web
 
-from mtfed.coordinator.api.authentication import has_admin_token
 from mtfed.coordinator.dashboard.views import DashboardSource, HistoryViews
-from mtfed.protocol.base import Digest
-from mtfed.protocol.errors import RequestError, UnavailableError
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 
 DASHBOARD_PATH = "/dashboard/"
 
 _Handler = Callable[[web.Request], Awaitable[web.Response]]
+_Authorizer = Callable[[web.Request], Awaitable[object]]
 _NUMBER = "[0-9]{1,12}"
 _CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 _SECURITY_HEADERS = {
@@ -28,9 +27,7 @@ _SECURITY_HEADERS = {
 }
 
 
-def create_dashboard_routes(
-    source: DashboardSource, *, fetch_token_hash: Callable[[], Awaitable[Digest]]
-) -> list[web.RouteDef]:
+def create_dashboard_routes(source: DashboardSource, *, authorize: _Authorizer) -> list[web.RouteDef]:
     views = HistoryViews(source)
     queries: dict[str, Callable[..., Awaitable[object]]] = {
         "session": _accept_session,
@@ -40,9 +37,7 @@ def create_dashboard_routes(
         f"rounds/{{last_round:{_NUMBER}}}": views.list_recent_rounds,
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }
-    handlers = {
-        f"api/{path}": _create_query_handler(query, fetch_token_hash) for path, query in queries.items()
-    }
+    handlers = {f"api/{path}": _create_query_handler(query, authorize) for path, query in queries.items()}
     for file in (resources.files(__package__) / "static").iterdir():
         if content_type := _CONTENT_TYPES.get(PurePosixPath(file.name).suffix):
             path = "" if file.name == "index.html" else file.name
@@ -72,20 +67,14 @@ def _create_file_handler(body: bytes, content_type: str) -> _Handler:
     return serve_file
 
 
-def _create_query_handler(
-    query: Callable[..., Awaitable[object]], fetch_token_hash: Callable[[], Awaitable[Digest]]
-) -> _Handler:
+def _create_query_handler(query: Callable[..., Awaitable[object]], authorize: _Authorizer) -> _Handler:
     async def serve_query(request: web.Request) -> web.Response:
         try:
-            if not has_admin_token(request, await fetch_token_hash()):
-                return web.Response(
-                    status=401,
-                    text="the administration token is missing or wrong",
-                    headers={"WWW-Authenticate": "Bearer"},
-                )
+            await authorize(request)
             value = await query(**{name: int(text) for name, text in request.match_info.items()})
         except RequestError as error:
-            return web.Response(status=error.code.http_status, text=str(error))
+            headers = {"WWW-Authenticate": "Bearer"} if error.code is ErrorCode.UNAUTHORIZED else {}
+            return web.Response(status=error.code.http_status, text=str(error), headers=headers)
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
         return web.Response(body=msgspec.json.encode(value), content_type="application/json")

@@ -16,7 +16,7 @@ from mtfed.aggregation.aggregate import Aggregate
 from mtfed.aggregation.migration import migrate_version
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster.changes import create_settings_record
+from mtfed.coordinator.cluster.changes import create_settings_record, describe_settings
 from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.aggregator import Aggregator
@@ -50,6 +50,7 @@ class Migrator:
         view, migration_hash = self._view, hash_bytes(request.migration)
         conditions = view.get_conditions(SETTINGS_KEY)
         result = CommandResult(has_dropped_migration=bool(view.settings.migration_hash))
+        description = describe_settings(view.settings.settings, request.settings)
         record = replace(create_settings_record(view.settings, request.settings), migration_hash=UNSET)
         specification_version = (await self._history.get_manifest(view.round.latest)).specification_version
         if specification_version != request.base_specification_version:
@@ -65,7 +66,10 @@ class Migrator:
                 {records.get_migration_key(migration_hash): request.migration}
             )
             record = replace(record, migration_hash=migration_hash)
-        return Change(puts={SETTINGS_KEY: encode(record)}, conditions=conditions, result=result)
+            description += ", and scheduled a change of the model"
+        return Change(
+            description=description, puts={SETTINGS_KEY: encode(record)}, conditions=conditions, result=result
+        )
 
     async def commit_migration(self) -> None:
         """Commit the pending migration as a round of its own. The current round must be finished."""
