@@ -57,6 +57,15 @@ def test_a_promotion_replaces_the_encoder_and_the_heads_together():
     assert list(promoted.heads) == ["death"]
 
 
+def test_a_step_after_a_promotion_applies_to_the_promoted_model():
+    model = train_challenger()
+    step = amend_step(LAYOUT, UNCHANGED_STEP, heads={"death": 3 * INCUMBENT.heads["death"]}, linear_paths={})
+    promoted = apply_step(LAYOUT, model, encode_challenger_step(ChallengerStep(action="promote")) + step)
+    assert hash_model(promoted) == hash_model(apply_step(LAYOUT, model.challenger, step))
+    with pytest.raises(FormatError, match="challenger step"):
+        apply_step(LAYOUT, model, encode_challenger_step(ChallengerStep(action="discard")) + step)
+
+
 def test_a_snapshot_has_the_challenger():
     data = serialize_model(train_challenger())
     model = parse_model(LAYOUT, data)

@@ -20,6 +20,9 @@ from tests.formats.test_upgrade import ReleasedBuild
 from tests.site.federation import wait_until, write_dataset
 from tests.support.commands import invoke_successfully
 
+FINAL_VERSION = 24
+"""After the migration's version 3, the shortest challenger has 21 rounds."""
+
 
 async def predict_version(admin, version, directory):
     await export_version(admin, version, output_directory=directory / "export")
@@ -65,14 +68,18 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
                 return (await admin.get_latest()).version == 3
 
             await wait_until(has_migrated)  # New settings would cancel a pending migration.
-            await train_sites(tmp_path, admin, 6)
+            await train_sites(tmp_path, admin, FINAL_VERSION)
             expected = await predict_version(admin, 2, tmp_path)
             with pytest.warns(StaleHeadWarning):
                 np.testing.assert_allclose(await predict_version(admin, 3, tmp_path), expected, atol=1e-6)
             # A challenger trains, with the added code. The served model changes only at its promotion.
-            start, trained = [(await admin.fetch_model(version)).trained for version in (5, 6)]
-            assert len(trained.encoder) > len((await admin.fetch_model(2)).encoder)
-            assert not np.allclose(trained.encoder, start.encoder, atol=1e-4)
+            np.testing.assert_array_equal(
+                (await admin.fetch_model(6)).encoder, (await admin.fetch_model(3)).encoder
+            )
+            cycle, model = (await admin.get_status()).cycle, await admin.fetch_model(FINAL_VERSION)
+            assert (cycle.reason, cycle.challenger, model.challenger) == ("migration", "promoted", None)
+            assert len(model.encoder) > len((await admin.fetch_model(2)).encoder)
+            assert not np.allclose(await predict_version(admin, FINAL_VERSION, tmp_path), expected, atol=1e-3)
             definition = await admin.read_definition(await admin.get_manifest())
             assert (definition.format_version, len(definition.features)) == (1, 3)
             assert (await audit_federation(admin)).violations == ()

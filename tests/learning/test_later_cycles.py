@@ -61,7 +61,7 @@ def hash_served_model(federation):
 
 
 def run_challenger(federation, **options):
-    """Run the cycle that is due, during which the served model must not change. Return the cycle."""
+    """Run the cycle that is due, and return it. The served model must not change before a promotion."""
     served_hash = hash_served_model(federation)
     for _ in range(2):
         if federation.model.challenger is None:
@@ -70,6 +70,8 @@ def run_challenger(federation, **options):
     while federation.model.challenger:
         assert hash_served_model(federation) == served_hash
         federation.run_round(**options)
+    if federation.state.cycle.trains_served_model:
+        finish_cycle(federation, **options)
     return federation.state.cycle
 
 
@@ -151,6 +153,39 @@ def test_revised_labels_start_a_challenger_and_are_learned(tmp_path, round_count
     manifest = [federation.run_round() for _ in range(2)][-1]
     assert read_state(manifest).cycle.has_ended
     assert manifest.heads["value"].parent_validation.r2 > 0.7
+
+
+def revise_values(directory):
+    """Return a converged federation whose labels of `value` have just been corrected."""
+    federation = create_sites(directory, LABELS | {"value": define_value(2)}, site_count=7, subject_count=400)
+    finish_cycle(federation)
+    for index in range(7):
+        set_site(federation, index, create_rows(400, LABELS, seed=index))
+    return federation
+
+
+def test_corrected_labels_reach_the_predictions_within_12_rounds_at_no_cost_to_another_task(tmp_path):
+    federation = revise_values(tmp_path)
+    skill, value_skills = compute_skill(federation, "rare", HOLDOUT), []
+    federation.run_round()
+    while not read_state(federation.run_round()).cycle.has_ended:
+        assert compute_skill(federation, "rare", HOLDOUT) > skill - 0.02
+        value_skills.append(compute_skill(federation, "value", HOLDOUT))
+    assert min(value_skills[10:]) > 0.75
+    assert {head.state for head in federation.manifest.heads.values()} == {"converged"}
+
+
+def test_no_early_promotion_changes_a_head_below_its_quorum(tmp_path):
+    federation = revise_values(tmp_path)
+    for _ in range(5):
+        federation.run_round()
+    served_hash = hash_served_model(federation)
+    for index in range(3):
+        del federation.label_counts[f"site-{index}"]["rare"]
+    while federation.state.cycle.phase == "training":
+        assert federation.run_round().stale_tasks == ("rare",)
+        assert hash_served_model(federation) == served_hash
+    assert federation.state.cycle.early_comparison_count == 3
 
 
 def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_path):

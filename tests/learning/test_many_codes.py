@@ -1,10 +1,14 @@
 """With few subjects per code, the encoder does not memorize the labels of a predictable task."""
 
+import dataclasses
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.special import expit
 
 from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
+from mtfed.learning.lifecycle import CycleLearner
 from mtfed.site.configuration import Policy
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
@@ -12,9 +16,11 @@ from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
     create_federation,
+    create_migrated_version,
     create_rows,
     define_value,
     finish_cycle,
+    split_subjects,
 )
 from tests.learning.test_weak_tasks import draw_square
 
@@ -49,6 +55,41 @@ def test_an_outcome_and_a_regression_with_120_codes_generalize(tmp_path):
     federation = create_federation(tmp_path, TASKS, [create_rows(n, LABELS, seed=n) for n in (2600, 600)])
     finish_cycle(federation)
     np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
+
+
+def test_a_requested_cycle_repairs_a_model_that_has_memorized_its_subjects(tmp_path):
+    datasets = [create_rows(n, LABELS, seed=n) for n in (2000, 1200)]
+    federation = create_federation(tmp_path, TASKS, datasets)
+    # Like a model of release 0.4.2, it has neither enough decay nor finishing rounds.
+    settings, learner = federation.manifest.settings, federation.learner
+    federation.apply_settings(replace(settings, aggregation=replace(settings.aggregation, weight_decay=0)))
+    federation.learner = CycleLearner([phase for phase in learner.phases if phase.name != "finishing"])
+    finish_cycle(federation)
+    assert compute_skills(federation)[0] < 0.06
+    federation.apply_settings(settings)
+    federation.learner = learner
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
+
+
+def test_a_weak_task_learns_the_codes_that_a_migration_adds(tmp_path, monkeypatch):
+    tasks, labels = {"days": REGRESSION, "level": REGRESSION}, {"days": draw_value, "level": define_value(0)}
+    datasets = [create_rows(1000, labels, seed=seed) for seed in range(2)]
+    holdout = create_rows(2000, labels, seed=1000)
+    features = create_federation(tmp_path, tasks, []).definition.features
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 16)
+    narrow_datasets = [dataclasses.replace(rows, features=rows.features[:, :16].copy()) for rows in datasets]
+    federation = create_federation(tmp_path, tasks, narrow_datasets)
+    finish_cycle(federation)
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path, features)
+    federation.definition = federation.definition.apply_specification(federation.model.specification)
+    for index, rows in enumerate(datasets):
+        federation.set_dataset(f"site-{index:02}", split_subjects(rows))
+    assert compute_skill(federation, "days", holdout) < 0.01
+    finish_cycle(federation)
+    assert federation.state.cycle.outcome == "promoted"
+    assert compute_skill(federation, "days", holdout) > 0.25
 
 
 def test_an_outcome_of_few_subjects_generalizes_beside_a_task_of_many(tmp_path):

@@ -115,7 +115,9 @@ def test_a_migration_during_the_first_cycle_keeps_the_skill_of_a_rare_and_a_weak
     features = [replace(feature, unit="mg") for feature in federation.definition.features]
     federation.manifest, federation.model = create_migrated_version(federation, tmp_path, features)
     federation._optimizer_state = None
-    federation.run_round()
+    for _ in range(3):
+        federation.run_round()
+        np.testing.assert_array_less(expected - 0.005, compute_skills())
     assert federation.state.cycle.reason == "migration"
     finish_cycle(federation)
     np.testing.assert_array_less(expected - 0.005, compute_skills())

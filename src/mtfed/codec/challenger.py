@@ -25,22 +25,25 @@ class ChallengerStep(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 def encode_challenger_step(header: ChallengerStep, values: Vector | None = None) -> bytes:
+    """A promotion may be followed by a step of another kind, which then applies to the promoted model."""
     data = b"" if values is None else np.ascontiguousarray(values, "<f4").data
     return b"".join([CHALLENGER_PREAMBLE, encode_header(header), data])
 
 
-def apply_challenger_step(layout: Layout, parent: Model, step: Buffer) -> Model:
-    """Return the version that follows `parent`, which has `layout`, or raise `FormatError`."""
+def apply_challenger_step(layout: Layout, parent: Model, step: Buffer) -> tuple[Model, Buffer]:
+    """Return the model that follows `parent` and the step that remains, or raise `FormatError`."""
     reader = Reader(step, "challenger step")
     reader.read_preamble(CHALLENGER_PREAMBLE)
     header, incumbent = reader.read_header(ChallengerStep), replace(parent, challenger=None)
     values = reader.read_floats(layout.parameter_count if header.action == "values" else 0)
-    reader.check_end()
+    if header.action != "promote":
+        reader.check_end()
     if header.action == "copy":
-        return replace(parent, challenger=incumbent)
+        return replace(parent, challenger=incumbent), b""
     if header.action in ("seed", "values"):
         encoder = values.copy() if len(values) else create_initial_model(layout, header.seed).encoder
-        return replace(parent, challenger=Model(encoder, {}, specification=parent.specification))
+        return replace(parent, challenger=Model(encoder, {}, specification=parent.specification)), b""
     if parent.challenger is None:
         raise FormatError(f"the step has the action {header.action!r}, but its parent has no challenger")
-    return incumbent if header.action == "discard" else parent.challenger.remove_heads(header.removed_tasks)
+    model = incumbent if header.action == "discard" else parent.challenger.remove_heads(header.removed_tasks)
+    return model, reader.read_remainder()

@@ -134,7 +134,9 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
     if step[:4] == MIGRATION_PREAMBLE[:4]:
         return _apply_migration(layout, parent, step)
     if step[:4] == CHALLENGER_PREAMBLE[:4]:
-        return apply_challenger_step(layout, parent, step)
+        parent, step = apply_challenger_step(layout, parent, step)
+        if not len(step):
+            return parent
     if parent.challenger is not None and step != UNCHANGED_STEP:
         challenger = apply_step(layout, parent.challenger, step, thread_count=thread_count)
         return dataclasses.replace(parent, challenger=challenger)

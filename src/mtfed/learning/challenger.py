@@ -1,7 +1,7 @@
 """The first and the last round of a challenger. See journal/challenger-cycles.md."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -30,9 +30,9 @@ _OUTLIER_ERROR_COUNT = 3
 _CONFIRMING_ERROR_COUNT = 2
 _NEW_HEAD_GAIN = 0.2
 """The gain of a task for which only the challenger has a head."""
-_TOLERATED_LOSS = 0.02
+TOLERATED_LOSS = 0.02
 _LOSS_FACTOR = 5
-"""A task's loss beyond `_TOLERATED_LOSS` counts this many times, so that no task pays for the others."""
+"""A task's loss beyond `TOLERATED_LOSS` counts this many times, so that no task pays for the others."""
 
 
 def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
@@ -89,7 +89,7 @@ def prefers_challenger(
         offset, error_variance = gain.value - prior_mean, gain.standard_error * gain.standard_error
         variance = deviation * deviation + max(offset * offset - _OUTLIER_ERROR_COUNT**2 * error_variance, 0)
         mean = prior_mean + offset * variance / (variance + error_variance)
-        scores.append(mean + (_LOSS_FACTOR - 1) * min(mean + _TOLERATED_LOSS, 0))
+        scores.append(mean + (_LOSS_FACTOR - 1) * min(mean + TOLERATED_LOSS, 0))
     return math.fsum(scores) >= 0
 
 
@@ -124,40 +124,23 @@ class ComparisonPhase:
     def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive | None:
         if state.incumbent is None or state.cycle is None:
             return None
-        tasks = [
-            task
-            for task, head in context.base.heads.items()
-            if head.changed_version and state.has_head(task) and task in context.settings.tasks
-        ]
-        fields = {task: {FIELD_NAME: len(TERM_WEIGHTS)} for task in tasks if task not in state.cycle.gains}
-        return replace(create_frozen_directive(state, context), extra_fields=fields)
+        directive = create_frozen_directive(state, context)
+        return add_comparison_fields(directive, context, omitted_tasks=state.cycle.gains)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state, tasks = get_state(plan), _list_compared_tasks(directive.extra_fields)
-        return replace(
-            directive,
-            task_states={task: state.get_task(task) for task in tasks},
-            comparison_bounds={
-                task: compute_difference_bound(plan.settings.tasks[task], _get_squared_error(state, task))
-                for task in tasks
-            },
-        )
+        directive = replace(directive, task_states={task: state.get_task(task) for task in tasks})
+        return add_comparison_bounds(plan, directive)
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         cycle = get_directive(sealed.plan).cycle
         cycle = replace(
             cycle,
-            gains=cycle.gains | _estimate_gains(state, sealed),
+            gains=cycle.gains | estimate_gains(state, sealed),
             comparison_round_count=cycle.comparison_round_count + 1,
         )
-        layout, challenger, incumbent = sealed.definition.layout, sealed.parent, sealed.incumbent
+        challenger, incumbent, changed_tasks = sealed.parent, sealed.incumbent, list_replaced_tasks(sealed)
         assert incumbent is not None
-        changed_tasks = {
-            task
-            for task in sealed.plan.settings.tasks
-            if hash_head(layout, challenger, task) != hash_head(layout, incumbent, task)
-            or (task in challenger.heads) != (task in incumbent.heads)
-        }
         absent_tasks = changed_tasks.intersection(challenger.heads).difference(sealed.sums.tasks)
         is_forgetting = cycle.forgetting_count != state.forgotten_count
         is_complete = is_forgetting or changed_tasks.issubset(challenger.heads)
@@ -208,7 +191,40 @@ def _discard_challenger(state: LearnerState, cycle: Cycle, outcome: Outcome) -> 
     return step, restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome), incumbent=incumbent))
 
 
-def _estimate_gains(state: LearnerState, sealed: SealedRound) -> dict[str, PairedGain]:
+def add_comparison_fields(
+    directive: Directive, context: PlanningContext, *, omitted_tasks: Collection[str] = ()
+) -> Directive:
+    """Return `directive` with the comparison of each task that has a head in both models."""
+    fields = {
+        task: directive.extra_fields.get(task, {}) | {FIELD_NAME: len(TERM_WEIGHTS)}
+        for task, head in context.base.heads.items()
+        if head.changed_version and directive.state.has_head(task)
+        if task in context.settings.tasks and task not in omitted_tasks
+    }
+    return replace(directive, extra_fields=directive.extra_fields | fields)
+
+
+def add_comparison_bounds(plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
+    bounds = {
+        task: compute_difference_bound(plan.settings.tasks[task], _get_squared_error(get_state(plan), task))
+        for task in _list_compared_tasks(directive.extra_fields)
+    }
+    return replace(directive, comparison_bounds=bounds)
+
+
+def list_replaced_tasks(sealed: SealedRound) -> set[str]:
+    """Return the tasks whose head a promotion in the round would change, add or remove."""
+    layout, challenger, incumbent = sealed.definition.layout, sealed.parent, sealed.incumbent
+    assert incumbent is not None
+    return {
+        task
+        for task in sealed.plan.settings.tasks
+        if hash_head(layout, challenger, task) != hash_head(layout, incumbent, task)
+        or (task in challenger.heads) != (task in incumbent.heads)
+    }
+
+
+def estimate_gains(state: LearnerState, sealed: SealedRound) -> dict[str, PairedGain]:
     plan = sealed.plan
     return {
         task: estimate_gain(

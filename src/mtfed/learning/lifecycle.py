@@ -16,6 +16,7 @@ from mtfed.learning.challenger import (
 )
 from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.early_promotion import EarlyPromotion
 from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.optimizer import create_optimizer
@@ -82,7 +83,7 @@ def create_learner(optimizer_factory: OptimizerFactory = create_optimizer) -> Cy
     return CycleLearner(
         (
             StartPhase(),
-            TrainingPhase(optimizer_factory),
+            EarlyPromotion(TrainingPhase(optimizer_factory)),
             FinishingPhase(),
             ComparisonPhase(),
             ValidationPhase(),
@@ -119,20 +120,19 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
         return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
     if not tasks and state.incumbent is None:
         return replace(state, cycle=replace(cycle, peak_rate=full_rate))
-    if previous and not (previous.has_ended or previous.outcome or state.incumbent):
+    if previous and not state.incumbent and previous.trains_served_model:
         event_counts = estimate_event_counts(
             context.settings.tasks, context.capped_totals, state.squared_errors
         )
-        rate = compute_annealed_peak(
-            previous, base.version - base.is_migration, math.fsum(event_counts.values())
-        )
-        peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
-        return replace(
-            state,
-            cycle=replace(
-                cycle, peak_rate=peak_rate, is_provisional=previous.is_provisional or rate < full_rate / 2
-            ),
-        )
+        rate = compute_annealed_peak(previous, base.version, math.fsum(event_counts.values()))
+        is_late = rate < full_rate / 2
+        if not (is_late and base.is_migration):
+            peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
+            cycle = replace(cycle, peak_rate=peak_rate, is_provisional=previous.is_provisional or is_late)
+            return replace(state, cycle=cycle)
+        # A higher rate would overfit the served heads. They stay as they are, without their finishing rounds.
+        state = replace(state, cycle=replace(previous, outdated_tasks=tuple(tasks)))
+        cycle = replace(cycle, changed_tasks=tuple(tasks))
     # A head without its quorum stays useful only under the encoder that it was trained with, or near that.
     if state.incomplete_count > _RESTART_RETRY_COUNT or any(
         state.missed_round_counts.get(task, 0) >= QUORUM_TIMEOUT_ROUND_COUNT for task in tasks

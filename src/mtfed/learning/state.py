@@ -110,7 +110,15 @@ class Cycle(Struct, frozen=True, kw_only=True):
     # The comparison:
     gains: dict[Name, PairedGain] = {}
     comparison_round_count: Count = 0
+    early_comparison_count: Count = 0
+    """The training rounds that have compared the models."""
     outcome: Outcome | None = None
+
+    @property
+    def trains_served_model(self) -> bool:
+        """Whether a cycle without a challenger is unfinished: a first one, or one that was promoted early."""
+        is_promoted_early = self.outcome == "promoted" and not self.comparison_round_count
+        return not self.has_ended and (self.outcome is None or is_promoted_early)
 
     @property
     def withheld_fraction(self) -> float:
