@@ -15,10 +15,10 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.normalization import ReadRules, normalize_events
-from mtfed.data.rules.proposals import propose_rules
+from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import RULES_FILE, DataRules, read_rules
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError, DataWarning
+from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import (
     NOW,
     TASKS,
@@ -230,7 +230,8 @@ def propose_batches(*batches):
     rules = DataRules()
     tables = [table.with_columns(batch=number) for number, table in enumerate(batches, 1)]
     for number, table in enumerate(tables, 1):
-        rules = propose_rules([table].__iter__, rules, batch=number)
+        (survey := Survey(rules, CodeMapping())).observe_events(table)
+        rules = rules.add_proposal(survey.create_proposal(rules, number))
     return rules, pl.concat(tables, how="diagonal")
 
 
@@ -273,13 +274,6 @@ def test_a_later_proposal_about_words_leaves_the_earlier_rows(first, second):
     assert before[0] == after[0] != after[1]
 
 
-def test_the_previous_reading_keeps_a_lone_midnight_among_hourly_results(tmp_path):
-    events = [(subject, subtract_hours(12 + subject % 24), "X", None) for subject in SUBJECTS]
-    assert not load_features(write_subjects(tmp_path, events + TIMED_EVENTS), FEATURES)[0, 0].any()
-    assert CliRunner().invoke(app, ["prepare", str(tmp_path), "--previous-reading"]).exit_code == 0
-    assert load_features(tmp_path, FEATURES)[0, 0].any()
-
-
 @pytest.mark.parametrize("is_mapped_first", [False, True])
 def test_the_earliest_birth_under_a_local_code_is_no_placeholder(tmp_path, is_mapped_first):
     births = [(subject, datetime(1930 + 10 * (subject > 2), 1, 1), "DOB", None) for subject in SUBJECTS]
@@ -291,12 +285,3 @@ def test_the_earliest_birth_under_a_local_code_is_no_placeholder(tmp_path, is_ma
         preparation.prepare_directory(tmp_path, tmp_path / RULES_FILE)
     assert bool(read_rules(tmp_path / RULES_FILE).proposed[0].placeholder_times) != is_mapped_first
     assert load_features(tmp_path, [FeatureSpec(code="MEDS_BIRTH"), FEATURES[1]])[:, 0, 0].all()
-
-
-def test_many_lone_midnights_among_hourly_times_ask_for_the_rule(tmp_path):
-    events = [(s, subtract_hours(7 * (s + step)), "X", None) for s in SUBJECTS for step in range(72)]
-    with pytest.warns(DataWarning, match='144 results at 00:00 of .X. .* midnight = "time"'):
-        load_features(write_subjects(tmp_path, events + TIMED_EVENTS), FEATURES)
-    assert not load_site_dataset(
-        state_rules(tmp_path, midnight="time"), features=FEATURES, tasks=TASKS
-    ).warnings

@@ -15,12 +15,10 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
-from mtfed.data.read_policy import UNRESTRICTED
 from mtfed.data.rules.records import RULES_FILE, CodeRules, DataRules, read_rules
 from mtfed.data.schema import DEFAULT_CODE_COUNT, format_features, write_features
-from mtfed.data.store.batches import list_batch_numbers
 from mtfed.protocol.base import format_json
-from mtfed.storage.files import create_directory, write_atomically
+from mtfed.storage.files import write_atomically
 
 app = typer.Typer(help="Create, convert and describe datasets.", no_args_is_help=True)
 
@@ -127,22 +125,12 @@ def prepare_data(
         bool,
         typer.Option("--accept", help="State every proposal, so that it applies under a privacy budget."),
     ] = False,
-    previous_reading: Annotated[
-        bool,
-        typer.Option(
-            "--previous-reading", help="State each code's 00:00 as release 0.4.3 read it, for its models."
-        ),
-    ] = False,
 ) -> None:
     """Propose the rules for reading another tool's MEDS directory, and store them in metadata/rules.toml."""
     from mtfed.data.legacy import resolve_directory
-    from mtfed.data.legacy.site_rules import state_site_rules
     from mtfed.data.preparation import prepare_directory
 
     prepare_directory(resolve_directory(directory), path := output or directory / RULES_FILE, accepts=accept)
-    if previous_reading and not list_batch_numbers(resolve_directory(directory)):  # Else it was migrated so.
-        create_directory(path.parent)
-        state_site_rules(directory, path, UNRESTRICTED)
     rules = read_rules(path) or DataRules()
     counts = {
         name: len({code for section in (rules.stated, *rules.proposed) for code in getattr(section, name)})

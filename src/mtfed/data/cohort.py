@@ -61,6 +61,13 @@ class CohortReader:
             self.reader.rules, stated=replace(self.reader.rules.stated, category_codes=categories)
         )
         self._rules = ReadRules(rules, mapping, None, cohort_words=words.find_numbered_words())
+        self.dated_spellings = {
+            normalize_spelling(mapping.get_mapped_code(code)): field == "date_codes"
+            for sections in (rules.proposed, [rules.stated])
+            for field in ("time_codes", "date_codes")
+            for section in sections
+            for code in getattr(section, field)
+        }
         self.flag_spellings = {
             normalize_spelling(mapping.get_mapped_code(code)) for code in words.list_flag_codes()
         }

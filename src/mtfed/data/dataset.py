@@ -63,11 +63,17 @@ def load_site_dataset(
         lambda: _load_through_cache(directory, features, tasks, cache_directory, rules_path, policy),
         policy,
     )
+    from mtfed.data.rules.mapping import read_directory_mapping
+
     rules = read_directory_rules(directory, rules_path)
     return replace(
         dataset,
         training=_add_label_units(dataset.training, directory),
-        rules=DataRules(stated=rules.stated, proposed=() if policy.isolates_subjects else rules.proposed),
+        rules=DataRules(
+            stated=rules.stated,
+            proposed=() if policy.isolates_subjects else rules.proposed,
+            mapping=read_directory_mapping(directory).list_records(),
+        ),
     )
 
 
@@ -175,9 +181,13 @@ def load_unlabelled_dataset(
 
 
 def _open_reader(directory: Path, policy: ReadPolicy, model_rules: DataRules | None) -> "MedsReader":
+    from mtfed.data.legacy.site_rules import add_previous_reading
     from mtfed.data.meds.reader import MedsReader
 
-    return MedsReader(directory, policy, apply_model_rules(read_directory_rules(directory), model_rules))
+    rules = apply_model_rules(read_directory_rules(directory), model_rules)
+    return MedsReader(
+        directory, policy, add_previous_reading(directory, rules) if rules.stated.reading else rules
+    )
 
 
 def _load_by_stored_rules(

@@ -71,6 +71,7 @@ def derive_features(
             scalings.get(code),
             statistics.propose_kind(code, has_scaling=code in scalings),
             statistics.propose_static(code),
+            statistics.propose_dated(code),
         )
         for code in sorted(codes)
     )
@@ -118,9 +119,17 @@ def combine_summaries(
             _pool_values(code, values[code], report_warning) if code in values else None,
             _pool_kinds(entries[code]),
             flags.pop() if len(flags := {entry.is_static for entry in entries[code]}) == 1 else None,
+            _pool_dated_flags([entry.is_dated for entry in entries[code]]),
         )
         for code in sorted(codes)
     )
+
+
+def _pool_dated_flags(flags: Sequence[bool | None]) -> bool | None:
+    """Any site's dates forbid a time of day. Dates delay every site's results, so they need half of them."""
+    if True in flags:
+        return True if False not in flags and 2 * flags.count(True) >= len(flags) else None
+    return False if False in flags else None
 
 
 def _pool_kinds(entries: Sequence[CodeSummary]) -> FeatureKind | None:
@@ -245,9 +254,18 @@ def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> b
 
 
 def _create_feature(
-    code: str, scaling: _Scaling | None, kind: FeatureKind | None, is_static: bool | None
+    code: str,
+    scaling: _Scaling | None,
+    kind: FeatureKind | None,
+    is_static: bool | None,
+    is_dated: bool | None,
 ) -> FeatureSpec:
-    spec = FeatureSpec(code=code, kind=kind or UNSET, is_static=UNSET if is_static is None else is_static)
+    spec = FeatureSpec(
+        code=code,
+        kind=kind or UNSET,
+        is_static=UNSET if is_static is None else is_static,
+        is_dated=UNSET if is_dated is None else is_dated,
+    )
     if scaling is None:
         return spec
     mean, std, unit = scaling

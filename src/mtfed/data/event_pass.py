@@ -11,7 +11,6 @@ from mtfed.data.features.extraction import EventTableBuilder
 from mtfed.data.inspection.dataset import inspect_profile
 from mtfed.data.inspection.profiling import EventProfiler, Profile
 from mtfed.data.inspection.readings import (
-    inspect_delayed_midnights,
     inspect_label_codes,
     inspect_missing_rules,
     inspect_modifiers,
@@ -146,7 +145,6 @@ def extract_events(
         profile = profiler.build_profile()
         other_findings = itertools.chain(
             inspect_missing_rules(profile, reader, survey) if survey else (),
-            inspect_delayed_midnights(profile, reader),
             inspect_label_codes(profile, reader),
             inspect_modifiers(profile, reader),
         )

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import get_args
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.rules.unit_names import normalize_unit
@@ -25,6 +25,7 @@ _OPTIONAL_COLUMNS = {
     "unit": ("unit", "units"),
     "kind": ("kind",),
     "static": ("static", "is_static"),
+    "dated": ("dated", "is_dated"),
     "minimum": ("minimum",),
     "maximum": ("maximum",),
 }
@@ -32,7 +33,7 @@ _OPTIONAL_COLUMNS = {
 _NUMBER_COLUMNS = ("mean", "std", "minimum", "maximum")
 _KINDS: tuple[FeatureKind, ...] = get_args(FeatureKind)
 _KINDS_WITHOUT_VALUE = ("category", "occurrence")
-_STATIC_CELLS = {
+_BOOLEAN_CELLS = {
     **dict.fromkeys(("yes", "y", "true", "1", "1.0", "wahr", "vrai", "是"), True),
     **dict.fromkeys(("no", "n", "false", "0", "0.0", "falsch", "faux", "否"), False),
 }
@@ -146,18 +147,13 @@ def _create_feature(
             f"{location} has mean {mean} and std {std}; "
             "give a mean and a positive std, or leave both empty for a code without a value"
         )
-    kind_cell, static_cell = (
-        "" if row[name].lower() in MISSING_MARKERS else normalize_code(row[name])
-        for name in ("kind", "static")
-    )
+    kind_cell = _normalize_choice(row["kind"])
     if (kind := next((name for name in _KINDS if name == kind_cell), None)) is None and kind_cell:
         raise DataError(f"{location} has kind {row['kind']!r}; it must be {', '.join(_KINDS)} or empty")
     if kind and (kind in _KINDS_WITHOUT_VALUE) != (mean is None):
         raise DataError(
             f"{location} has kind {kind}, which {'needs a' if mean is None else 'has no'} mean and std"
         )
-    if static_cell and static_cell not in _STATIC_CELLS:
-        raise DataError(f"{location} has static {row['static']!r}; it must be yes, no or empty")
     limits = [number for number in (minimum, mean, maximum) if number is not None]
     if limits != sorted(limits) or (limits and mean is None):
         raise DataError(
@@ -170,10 +166,25 @@ def _create_feature(
         std=std,
         unit=unit if mean is not None and normalize_unit(unit) else UNSET,
         kind=kind or UNSET,
-        is_static=_STATIC_CELLS.get(static_cell, UNSET),
+        is_static=_parse_flag(location, row, "static"),
+        is_dated=_parse_flag(location, row, "dated"),
         minimum=UNSET if minimum is None else minimum,
         maximum=UNSET if maximum is None else maximum,
     )
+
+
+def _normalize_choice(cell: str) -> str:
+    return "" if cell.lower() in MISSING_MARKERS else normalize_code(cell)
+
+
+def _parse_flag(location: str, row: Mapping[str, str], column: str) -> bool | UnsetType:
+    if (cell := _normalize_choice(row[column])) and cell not in _BOOLEAN_CELLS:
+        raise DataError(f"{location} has {column} {row[column]!r}; it must be yes, no or empty")
+    return _BOOLEAN_CELLS.get(cell, UNSET)
+
+
+def _format_flag(flag: bool | UnsetType) -> str:
+    return "" if flag is UNSET else "yes" if flag else "no"
 
 
 def _ends_with_free_text(features: Sequence[FeatureSpec]) -> bool:
@@ -214,7 +225,8 @@ def format_features(features: Sequence[FeatureSpec]) -> str:
             "std": spec.std,
             "unit": _escape_cell(spec.unit or ""),
             "kind": spec.kind or "",
-            "static": "" if spec.is_static is UNSET else "yes" if spec.is_static else "no",
+            "static": _format_flag(spec.is_static),
+            "dated": _format_flag(spec.is_dated),
             "minimum": "" if spec.minimum is UNSET else spec.minimum,
             "maximum": "" if spec.maximum is UNSET else spec.maximum,
         }

@@ -56,6 +56,8 @@ class CodeSummary(Struct, frozen=True, kw_only=True):
     kind: FeatureKind | None = None
     is_static: bool | None = None
     """True if more than 10 subjects have the code without a time, and false if none has."""
+    is_dated: bool | None = None
+    """Whether the site's rules read 00:00 as a date, or as a time of day."""
 
 
 class SiteSummary(Struct, frozen=True, kw_only=True):
@@ -122,6 +124,13 @@ class CodeStatistics:
         count = self._counts[code]["static_count"]
         return None if code == BIRTH_CODE or 0 < count < minimum_subject_count else bool(count)
 
+    def propose_dated(self, code: str) -> bool | None:
+        """A code such as `CULTURE//NEGATIVE` may have the rule of the code whose result it is."""
+        readings = self._cohort.dated_spellings
+        return readings.get(
+            normalize_spelling(code), readings.get(normalize_spelling(code.rpartition("//")[0]))
+        )
+
     def get_sample_fraction(self, code: str) -> float:
         return min(_SAMPLE_SUBJECT_COUNT / self.subject_counts[code], 1.0)
 
@@ -179,6 +188,7 @@ def summarize_site(directory: Path) -> SiteSummary:
                 values=values.get(code),
                 kind=statistics.propose_kind(code, has_scaling=code in values),
                 is_static=statistics.propose_static(code, _SMALL_CELL_LIMIT + 1),
+                is_dated=statistics.propose_dated(code),
             )
             for code in codes
         },

@@ -29,6 +29,8 @@ class FeatureSpec(Struct, frozen=True, kw_only=True):
     """What a result means. Without it, the scaling and the unit decide."""
     is_static: bool | UnsetType = UNSET
     """Whether an event without a time is known at every prediction time, or else ignored."""
+    is_dated: bool | UnsetType = UNSET
+    """Whether 00:00 is a date, or else a time of day, unless a site's rules decide."""
     minimum: Finite | UnsetType = UNSET
     maximum: Finite | UnsetType = UNSET
     """A value outside of these limits is missing."""

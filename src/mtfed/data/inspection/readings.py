@@ -15,7 +15,6 @@ from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.rules.zones import EXTREME_ZONES
 
 _AFTER_ALL_BATCHES = 10**12
-_HOURLY_FRACTIONS = (1 / 100, 1 / 12)
 _MINIMUM_DELAYED_COUNT = 100
 
 
@@ -61,6 +60,14 @@ def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) 
             "implausible_time" if 2 * row["midnight_count"] > midnight_counts[row["local_code"]] else None,
             needs_proposal=True,
         )
+    delayed = select_readings(proposal.time_codes, pl.col("delayed_count") > 0)
+    if (count := delayed["delayed_count"].sum()) >= _MINIMUM_DELAYED_COUNT:
+        yield Finding(
+            f"{count} results at 00:00 of {format_codes(delayed['local_code'])} count as dates, and so are "
+            f"known a day late, although 00:00 is no more common than their other hours; {advice}",
+            None if reader.policy.isolates_subjects else "implausible_time",
+            needs_proposal=True,
+        )
     for code in select_readings(proposal.placeholder_times, pl.col("static_source").ne_missing("stated"))[
         "local_code"
     ]:
@@ -76,22 +83,6 @@ def inspect_missing_rules(profile: Profile, reader: MedsReader, survey: Survey) 
             f"as a positive one; export 'no' or 0 instead, or {advice}",
             "wrong_unit",
             needs_proposal=True,
-        )
-
-
-def inspect_delayed_midnights(profile: Profile, reader: MedsReader) -> Iterator[Finding]:
-    """Find codes whose 00:00 is about as common as any other hour. Only the user may make it a time."""
-    counts = profile.readings.group_by("local_code").agg(pl.sum("event_count", "delayed_count"))
-    dated = [code for section in (reader.rules.stated, *reader.rules.proposed) for code in section.date_codes]
-    counts = counts.remove(pl.col("local_code").is_in(dated))
-    hourly = counts.filter((pl.col("delayed_count") / pl.col("event_count")).is_between(*_HOURLY_FRACTIONS))
-    if (
-        count := hourly["delayed_count"].sum()
-    ) >= _MINIMUM_DELAYED_COUNT and not reader.rules.stated.midnight:
-        codes = format_codes(hourly.sort("delayed_count", "local_code", descending=True)["local_code"])
-        yield Finding(
-            f"{count} results at 00:00 of {codes} count as dates, and so are known a day late, although "
-            f'they do not pile up. If they are times of day, state midnight = "time" in {RULES_FILE}'
         )
 
 

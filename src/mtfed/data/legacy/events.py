@@ -113,8 +113,8 @@ class EventConverter:
         """List the codes whose dates need only a rule. In UTC, a date also needs its offset."""
         return [] if self.is_utc else self.date_codes.get("written_time", [])
 
-    def classify_codes(self) -> tuple[list[str], list[str]]:
-        """List the codes whose every 00:00 was a date, and those whose every 00:00 was a time of day."""
+    def classify_codes(self) -> tuple[list[str], list[str], list[str]]:
+        """List the codes whose 00:00 was always a date, always a time of day, and both."""
         is_date = pl.col("is_date")
         tables = (
             events.filter(_IS_ANY_MIDNIGHT, ~facts.is_birth(_CODE))
@@ -122,8 +122,9 @@ class EventConverter:
             .unique()
             for events in self._iterate_clock_times()
         )
-        codes = pl.concat(tables).unique().filter(_CODE.is_unique()).sort("code")
-        return codes.filter(is_date)["code"].to_list(), codes.remove(is_date)["code"].to_list()
+        readings = pl.concat(tables).unique()
+        dates, times = (set(readings.filter(condition)["code"]) for condition in (is_date, ~is_date))
+        return sorted(dates - times), sorted(times - dates), sorted(dates & times)
 
     def _select_known_time(self) -> pl.Expr:
         time = _TIME

@@ -66,7 +66,7 @@ class MedsReader:
 
     @functools.cached_property
     def mapping(self) -> CodeMapping:
-        return read_directory_mapping(self.directory)
+        return read_directory_mapping(self.directory, self._rules)
 
     @functools.cached_property
     def rules(self) -> DataRules:

@@ -29,7 +29,15 @@ BLOOD = "Blood"
 """The modifier of blood, serum and plasma."""
 
 _NUMBER = re.compile(r"[-+]?[\d.]+")
-_LIST_FIELDS = ("date_codes", "static_codes", "timed_codes", "flag_codes", "measurement_codes", "label_codes")
+_LIST_FIELDS = (
+    "date_codes",
+    "time_codes",
+    "static_codes",
+    "timed_codes",
+    "flag_codes",
+    "measurement_codes",
+    "label_codes",
+)
 
 
 class CodeReading(NamedTuple):
@@ -48,6 +56,8 @@ class ValueReading(NamedTuple):
     lacks_line: bool
     """Whether a value is an error, because the mapping has the code, but not in this unit."""
     is_verified: bool
+    keeps_zero: bool
+    """Whether 0 is a value at any distance from the mean."""
     mean: float | None
     std: float | None
     minimum: float | None
@@ -61,6 +71,10 @@ class TimeReading(NamedTuple):
     is_stated_date: bool
     date_batch: int | None
     """The first batch in which 00:00 is a date."""
+    time_batch: int | None
+    """The first batch in which it is a time of day, unless `date_batch` applies."""
+    is_schema_date: bool
+    """Whether it is a date even among the subject's results on the hour, unless `time_batch` applies."""
     timed_batch: int | None
     """The first batch in which an event without a time is ignored."""
     static_source: str | None
@@ -119,9 +133,10 @@ class CodeResolver:
         cohort_words: Mapping[str, Words],
     ) -> None:
         self._mapping, self._is_ignored, self._cohort_words = mapping, is_ignored, cohort_words
+        self._keeps_zero = rules.stated.reading is not None
         self._matcher = None if features is None else CodeMatcher(features)
         self._stated: dict[str, set[str]] = {}
-        for name in (*_LIST_FIELDS, "time_codes", "category_codes"):
+        for name in (*_LIST_FIELDS, "category_codes"):
             for code in getattr(rules.stated, name):
                 self._stated.setdefault(normalize_spelling(code), set()).add(name)
         proposals = sorted(rules.proposed, key=lambda item: -item.batch)
@@ -177,7 +192,7 @@ class CodeResolver:
         code = _Code(name, key, target_key, stated, rule, spec)
         return (
             *CodeReading(target, index, own_line is not None, ignores_modifier),
-            *_read_values(code, unit, lacks_line=lacks_line),
+            *_read_values(code, unit, lacks_line=lacks_line, keeps_zero=self._keeps_zero),
             *self._read_times(code, target or name, has_literal_times=has_literal_times),
             *self._read_words(code),
             *self._read_texts(code),
@@ -213,12 +228,15 @@ class CodeResolver:
         placeholder = self._placeholder_times.get(code.key) or self._placeholder_times.get(code.target_key)
         is_birth = target.strip().upper().startswith(BIRTH_CODE)
         placeholder = None if is_birth else placeholder  # It may have been proposed before the mapping.
+        is_dated = code.spec.is_dated if code.spec else None
         return TimeReading(
             is_birth=is_birth,
             has_literal_times=has_literal_times,
             is_midnight_time=has_literal_times or "time_codes" in code.stated,
             is_stated_date=not has_literal_times and "date_codes" in code.stated,
             date_batch=None if has_literal_times else self._find_first_batch(code, "date_codes"),
+            time_batch=0 if is_dated is False else self._find_first_batch(code, "time_codes"),
+            is_schema_date=is_dated is True,
             timed_batch=timed_batch,
             static_source=source,
             placeholder_time=placeholder[0] if placeholder else None,
@@ -261,7 +279,7 @@ class CodeResolver:
         )
 
 
-def _read_values(code: _Code, unit: str | None, *, lacks_line: bool) -> ValueReading:
+def _read_values(code: _Code, unit: str | None, *, lacks_line: bool, keeps_zero: bool) -> ValueReading:
     rule, spec = code.rule, code.spec
     limits = (spec.minimum, spec.maximum) if spec and not rule.is_verified else (None, None)
     minimum, maximum = (limit if isinstance(limit, int | float) else None for limit in limits)
@@ -271,6 +289,7 @@ def _read_values(code: _Code, unit: str | None, *, lacks_line: bool) -> ValueRea
         offset=rule.offset,
         lacks_line=lacks_line,
         is_verified=rule.is_verified,
+        keeps_zero=keeps_zero,
         mean=spec.mean if spec else None,
         std=spec.std if spec else None,
         minimum=minimum,

@@ -15,7 +15,8 @@ _COLUMN_TYPES = {
     **dict.fromkeys(("mapped_code", "mapped_unit", "static_source"), pl.String()),
     **dict.fromkeys(("factor", "offset", "mean", "std", "minimum", "maximum"), pl.Float64()),
     **dict.fromkeys(
-        ("date_batch", "timed_batch", "placeholder_batch", "measured_batch", "none_batch"), pl.Int64()
+        ("date_batch", "time_batch", "timed_batch", "placeholder_batch", "measured_batch", "none_batch"),
+        pl.Int64(),
     ),
     **dict.fromkeys(("words", "foreign_words", "misread_numbers"), pl.UInt8()),
     "code_index": pl.UInt16(),

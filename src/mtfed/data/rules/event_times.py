@@ -124,9 +124,9 @@ def _read_midnights(
     is_open, is_relative = pl.col("is_open"), pl.col("is_relative")
     if stated.midnight:
         return unusual.with_columns(day=pl.when(~pl.col("is_time") & ~is_open).then(_DAY), is_assumed=False)
-    is_assumed = is_open & (
-        is_relative | times.mark_scheduled_events(unusual, is_open & ~is_relative, events)
-    )
+    is_hourly = is_relative | (codes.get("time_batch") <= _BATCH).fill_null(False)
+    is_candidate = is_open & ~is_hourly & ~codes.get("is_schema_date")
+    is_assumed = is_open & (is_hourly | times.mark_scheduled_events(unusual, is_candidate, events))
     return unusual.with_columns(
         day=pl.when(~pl.col("is_time") & ~is_assumed).then(_DAY), is_assumed=is_assumed
     )

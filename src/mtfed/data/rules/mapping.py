@@ -3,10 +3,13 @@
 import difflib
 import functools
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
+import msgspec
+
 from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.records import DataRules, MappingRecord
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.schema import NumberColumns, read_rows, unescape_code
 from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, open_table
@@ -136,11 +139,28 @@ class CodeMapping:
     def list_rules(self) -> list[MappingRule]:
         return [rule for spellings in self.rules.values() for rule in spellings.values()]
 
+    def list_records(self) -> tuple[MappingRecord, ...]:
+        return tuple(
+            MappingRecord(local_code=local_code, local_unit=unit, **asdict(rule))
+            for (_, unit), spellings in self.rules.items()
+            for local_code, rule in spellings.items()
+        )
 
-def read_directory_mapping(directory: Path) -> CodeMapping:
-    """Read the mapping of the MEDS `directory`. The result is empty without a mapping file."""
+    @classmethod
+    def from_records(cls, records: Iterable[MappingRecord]) -> "CodeMapping":
+        rules: dict[tuple[str, str], dict[str, MappingRule]] = {}
+        for record in records:
+            rule = msgspec.convert(record, MappingRule, from_attributes=True)
+            rules.setdefault((normalize_code(record.local_code), record.local_unit), {})[
+                record.local_code
+            ] = rule
+        return cls(rules)
+
+
+def read_directory_mapping(directory: Path, rules: DataRules | None = None) -> CodeMapping:
+    """Read the mapping of the MEDS `directory`. Without a mapping file, return that of `rules`."""
     path = directory / MAPPING_FILE
-    return read_mapping(path) if path.exists() else CodeMapping()
+    return read_mapping(path) if path.exists() else CodeMapping.from_records(rules.mapping if rules else ())
 
 
 def read_mapping(path: Path) -> CodeMapping:

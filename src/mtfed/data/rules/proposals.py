@@ -1,7 +1,7 @@
 """Proposing rules from the statistics of a batch. The reader never computes these."""
 
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from datetime import date, datetime, timedelta
 
 import polars as pl
@@ -24,6 +24,12 @@ _STANDARD_ERROR_LIMIT = 4
 """A code's 00:00 is a date if it exceeds every other half hour by that ratio or these standard errors."""
 _MINIMUM_DATE_COUNT = 5
 _STRAY_TIME_FRACTION = 0.01
+_NIGHT_SLOTS = (44, 46, 2, 4)
+_TIME_STANDARD_ERROR_LIMIT = 3
+"""A code's 00:00 is a time if it is within these standard errors of 22:00, 23:00, 01:00 or 02:00."""
+_MINIMUM_HOURLY_COUNT, _MINIMUM_HOURLY_SUBJECT_COUNT = 24, 20
+_HOURLY_FRACTION = 0.9
+"""Of all events. With fewer on the hour, few are late, and a single subject keeps its cohort's reading."""
 _REGISTRATION_DURATION = timedelta(hours=1)
 """A static fact with a time, such as the sex, is recorded this soon after the subject's first event."""
 _LATE_FRACTION = 0.01
@@ -33,23 +39,6 @@ _PLACEHOLDER_ONLY_RATIO = 10
 """If this many subjects have only placeholder dates for each one with a later time, those are relative."""
 _TIME = pl.col("time")
 _SURVEYED_COLUMNS = ("subject_id", "code", "time", "local_time", "time_kind", "utc_offset_seconds")
-
-
-def propose_rules(
-    iterate_events: Callable[[], Iterable[pl.DataFrame]],
-    rules: DataRules,
-    *,
-    batch: int,
-    mapping: CodeMapping | None = None,
-) -> DataRules:
-    """Return `rules` with a proposal for what the stored rows of `batch` show, and `rules` do not have yet.
-
-    The rows are read once. Each subject's should be in one frame.
-    """
-    survey = Survey(rules, mapping or CodeMapping())
-    for events in iterate_events():
-        survey.observe_events(events)
-    return rules.add_proposal(survey.create_proposal(rules, batch))
 
 
 class Survey:
@@ -148,11 +137,13 @@ class Survey:
             select_new(counts.filter(condition)["code"], "timed_codes", "static_codes")
             for condition in (is_timed, ~is_timed & ~pl.col("has_lost_times"))
         )
-        outliers = self._find_outliers()
+        outliers, date_codes = self._find_outliers(), self._list_date_codes()
+        time_codes = set() if rules.stated.midnight else set(self._list_hourly_codes()).difference(date_codes)
         proposal = Proposal(
             batch=batch,
             time_zones=self._list_new_zones(rules),
-            date_codes=select_new(self._list_date_codes(), "date_codes", stated_fields=["time_codes"]),
+            date_codes=select_new(date_codes, "date_codes", stated_fields=["time_codes"]),
+            time_codes=select_new(time_codes, "date_codes", "time_codes"),
             static_codes=static,
             timed_codes=tuple(sorted({*timed, *lossy_codes})),
             flag_codes=select_new(self.words.list_none_codes(), "flag_codes", "measurement_codes"),
@@ -208,16 +199,36 @@ class Survey:
         midnight_count = (
             (count - pl.col("last_count").fill_null(0).clip(upper_bound=count // 2)).filter(slot == 0).sum()
         )
-        if slots.select(
-            count.filter(slot.ne_missing(0)).sum() <= _STRAY_TIME_FRACTION * midnight_count
-        ).item():
-            return []  # Calendar dates need no rule then, and relative times are whole days.
+        has_whole_days = count.filter(slot.ne_missing(0)).sum() <= _STRAY_TIME_FRACTION * midnight_count
+        if slots.select(has_whole_days).item() and not self._has_calendar_times():
+            return []  # Hours 0, 24 and 48 are no dates.
         # The events between the half hours count as spread over those minutes.
         rate = pl.when(slot.is_null()).then((count / _OTHER_MINUTE_COUNT).ceil()).when(slot > 0).then(count)
         peak = rate.max().fill_null(0)
         limit = pl.min_horizontal(_MIDNIGHT_RATIO * peak, peak + _STANDARD_ERROR_LIMIT * peak.sqrt())
         is_dated = (midnight_count > limit) & (midnight_count >= _MINIMUM_DATE_COUNT)
         return slots.group_by("code").agg(is_dated=is_dated).filter("is_dated")["code"].to_list()
+
+    def _list_hourly_codes(self) -> list[str]:
+        """List the codes whose times are rounded to the hour, and whose 00:00 is an ordinary one of those."""
+        count, slot = pl.col("event_count"), pl.col("slot")
+        peak = count.filter(slot.is_in(_NIGHT_SLOTS)).max().fill_null(0)
+        is_hourly = (
+            (count.filter(slot > 0).sum() >= _MINIMUM_HOURLY_COUNT)
+            & (count.filter(slot.is_null()).sum() <= _STRAY_TIME_FRACTION * count.sum())
+            & (count.filter(slot == 0).sum() <= peak + _TIME_STANDARD_ERROR_LIMIT * peak.sqrt())
+            & (peak > 0)
+        )
+        slots, subject_count = (
+            self._slots.merge_tables(),
+            self._subjects.merge_tables()["subject_count"].sum(),
+        )
+        is_rounded = slots.select(
+            count.filter(slot.is_not_null()).sum() >= _HOURLY_FRACTION * count.sum()
+        ).item()
+        if not (is_rounded and subject_count >= _MINIMUM_HOURLY_SUBJECT_COUNT and self._has_calendar_times()):
+            return []
+        return slots.group_by("code").agg(is_hourly=is_hourly).filter("is_hourly")["code"].to_list()
 
     def _has_calendar_times(self) -> bool:
         counts = dict(self._subjects.merge_tables().iter_rows())

@@ -1,7 +1,7 @@
 """The rules by which a hospital's rows are read, and their file `metadata/rules.toml`.
 
-A proposal only withholds information or delays it, so a wrong one cannot leak. Only the user states a rule
-that makes an event known earlier than the default does.
+A proposal withholds information or delays it, so a wrong one cannot leak. The one exception is `time_codes`,
+which needs evidence that no dates are among a code's times, and which `date_codes` overrides.
 """
 
 import contextlib
@@ -30,7 +30,7 @@ _USER_HEADER = """\
 # A stated rule overrides the proposals, and needs no new import.
 """
 _GENERATED_MARKER = "# mtfed rewrites the rest of this file. It keeps the values, but not the comments.\n"
-_GENERATED_KEYS = ("columns", "proposed")
+_GENERATED_KEYS = ("columns", "proposed", "mapping")
 _FIXED_OFFSET = re.compile(r"([+-])([01]\d):([0-5]\d)")
 _CHOICES = {
     "times": ("calendar", "relative"),
@@ -53,6 +53,8 @@ class CodeRules(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     date_codes: tuple[str, ...] = ()
     """00:00 stands for a date."""
+    time_codes: tuple[str, ...] = ()
+    """00:00 is a time of day."""
     static_codes: tuple[str, ...] = ()
     """An event without a time is known at every prediction time."""
     timed_codes: tuple[str, ...] = ()
@@ -82,8 +84,8 @@ class StatedRules(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
     """What 00:00 means for a code that is not in `date_codes` or `time_codes`, stated or proposed."""
     label_midnight: Literal["date", "time"] | None = None
     """What 00:00 UTC means in another tool's labels."""
-    time_codes: tuple[str, ...] = ()
-    """00:00 is a time of day."""
+    reading: Literal["0.4.3"] | None = None
+    """The release whose interpretation a scored directory gets, because the model was exported by it."""
     category_codes: tuple[str, ...] = ()
     """A result such as 4280 is a category, and not a number."""
     excluded_statuses: tuple[str, ...] = ()
@@ -107,11 +109,26 @@ class Proposal(CodeRules, frozen=True, kw_only=True, omit_defaults=True):
     times: Literal["calendar"] | None = None
 
 
+class MappingRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A line of code_mapping.csv, with the fields of `MappingRule`."""
+
+    local_code: str
+    local_unit: str = ""
+    code: str | None = None
+    factor: float = 1.0
+    offset: float = 0.0
+    is_conversion: bool = False
+    is_verified: bool = False
+    has_verified_times: bool = False
+
+
 class DataRules(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     stated: StatedRules = StatedRules()
     columns: tuple[HeaderRules, ...] = ()
     proposed: tuple[Proposal, ...] = ()
+    mapping: tuple[MappingRecord, ...] = ()
+    """In a site's export, that site's mapping. It applies to a directory without code_mapping.csv."""
 
     def add_proposal(self, proposal: Proposal) -> "DataRules":
         is_empty = proposal == Proposal(batch=proposal.batch)

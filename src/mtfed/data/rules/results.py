@@ -114,7 +114,9 @@ def convert_values(events: pl.DataFrame, codes: CodeTable) -> pl.DataFrame:
     candidates = events.with_row_index().filter((_VALUE <= 0) | (_VALUE >= LOWEST_POSITIVE_SENTINEL))
     is_distant = (value - mean).abs() > SENTINEL_DISTANCE * std
     is_sentinel = _VALUE.is_in(SENTINELS) & (is_distant | ((value < 0) & (mean >= std)))
-    sentinels = candidates.filter(is_sentinel | ((_VALUE == 0) & is_distant), ~codes.get("is_verified"))
+    sentinels = candidates.filter(
+        is_sentinel | ((_VALUE == 0) & is_distant & ~codes.get("keeps_zero")), ~codes.get("is_verified")
+    )
     events = events.with_columns(events["converted_value"].clone().scatter(sentinels["index"], None))
     is_outside = ((value < codes.get("minimum")) | (value > codes.get("maximum"))).fill_null(False)
     return events.with_columns(is_outside=is_outside).select(

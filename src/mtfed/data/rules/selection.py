@@ -20,6 +20,9 @@ from mtfed.data.rules.records import (
 )
 from mtfed.protocol.errors import DataError
 
+PREVIOUS_RELEASE_RULES = DataRules(stated=StatedRules(reading="0.4.3"))
+"""The rules of an export that a release up to 0.4.3 has written."""
+
 _CODE_FIELDS = CodeRules.__struct_fields__
 
 
@@ -81,7 +84,8 @@ def apply_model_rules(rules: DataRules, model_rules: DataRules | None) -> DataRu
     """
     if model_rules is None:
         return rules
-    rules = replace(rules, stated=merge_stated_rules(rules.stated, model_rules.stated))
+    stated = merge_stated_rules(rules.stated, model_rules.stated)
+    rules = replace(rules, stated=stated, mapping=model_rules.mapping)
     if all(item in rules.proposed for item in model_rules.proposed):
         return rules
     if all(item in model_rules.proposed for item in rules.proposed) and rules.proposed:

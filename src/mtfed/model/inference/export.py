@@ -32,6 +32,7 @@ from torch.utils.dlpack import from_dlpack
 from mtfed.codec import Model, Vector, hash_model, split_head
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
 from mtfed.data.rules.records import DataRules, format_rules, read_rules
+from mtfed.data.rules.selection import PREVIOUS_RELEASE_RULES
 from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.base import (
     Count,
@@ -89,8 +90,7 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2, 3, 4] = 1
-    """2 if the export has training state or follows a migration, and 4 if it has a linear path or a
-    hospital has changed it."""
+    """Formats 1 to 3 are those of releases up to 0.4.3, whose reading of the data they keep."""
     federation: str
     version: Count
     model_hash: Digest
@@ -230,9 +230,8 @@ def write_export(output_directory: Path, export: Export) -> None:
     if export.rules is not None:
         documents[_RULES_FILE_NAME] = format_rules(export.rules)
     is_private = bool(documents.keys() & _PRIVATE_FILE_NAMES)
-    is_extended = documents.keys() & _OPTIONAL_FILE_NAMES or model.specification
     summary = ExportSummary(
-        format_version=4 if is_private or model.linear_paths else 2 if is_extended else 1,
+        format_version=4,
         federation=definition.name,
         version=manifest.version,
         model_hash=export.model_hash,
@@ -362,6 +361,7 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
                 f"{expected}; export the version again"
             )
     rules = read_rules(find_file(_RULES_FILE_NAME)) if _RULES_FILE_NAME in summary.file_hashes else None
+    rules = PREVIOUS_RELEASE_RULES if summary.format_version < 4 else rules
     return Export(definition, manifest, model, recalibrations, summary.manifest_hash, rules)
 
 

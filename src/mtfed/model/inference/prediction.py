@@ -101,7 +101,7 @@ class Predictor:
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         features, rules = self.export.definition.features, self.export.rules
-        checker = InputChecker(features, read_directory_mapping(directory))
+        checker = InputChecker(features, read_directory_mapping(directory, rules))
         if index_path is None and (
             labelled := self._select_labelled_tasks(directory, self.select_tasks(tasks))
             or self._select_labelled_tasks(directory, self.tasks)
