@@ -102,7 +102,16 @@ def test_cohorts_are_frozen(tmp_path, variant, expected):
 
 
 @pytest.mark.parametrize(
-    "options", [{"site_count": 1}, {"site_count": 1001}, {"variant": "x"}, {"subject_count": 9}]
+    "options",
+    [
+        {"site_count": 1},
+        {"site_count": 8001},
+        {"variant": "x"},
+        {"subject_count": 9},
+        {"code_count": 2000},
+        {"code_count": 9, "variant": "large"},
+        {"site_indexes": [240]},
+    ],
 )
 def test_invalid_options_are_refused(tmp_path, options):
     with pytest.raises(ConfigurationError, match=next(iter(options))):

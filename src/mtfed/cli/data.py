@@ -47,15 +47,26 @@ def synthesize_data(
     site_count: SiteCountOption = 240,
     seed: SeedOption = 0,
     variant: Annotated[
-        str, typer.Option(help="default, nonlinear, sparse, holdout, hospital or hospital-holdout.")
+        str, typer.Option(help="default, nonlinear, sparse, holdout, hospital, hospital-holdout or large.")
     ] = "default",
     subject_count: Annotated[
-        int | None, typer.Option(help="The total over all sites. The default is 120,000 at 240 sites.")
+        int | None,
+        typer.Option(
+            help="The total over all sites. At 240 sites, the default is 120,000, or 1 million if large."
+        ),
+    ] = None,
+    code_count: Annotated[
+        int | None, typer.Option(help="Of the large variant. The default is 50,000.")
+    ] = None,
+    only: Annotated[
+        str | None,
+        typer.Option(help="Write only these sites, and the test set if it is named, such as 0-59,72,test."),
     ] = None,
 ) -> None:
     """Write a synthetic 14-task cohort, with the files that simulate it."""
-    from mtfed.simulation.synthetic import synthesize_cohort
+    from mtfed.simulation.synthetic.synthesis import parse_selection, synthesize_cohort
 
+    site_indexes, includes_test_set = (None, True) if only is None else parse_selection(only)
     with show_progress() as report_progress:
         synthesize_cohort(
             output_directory,
@@ -63,9 +74,15 @@ def synthesize_data(
             seed=seed,
             variant=variant,
             subject_count=subject_count,
+            code_count=code_count,
+            site_indexes=site_indexes,
+            includes_test_set=includes_test_set,
             report_progress=report_progress,
         )
-    _print_next_step(output_directory, site_count)
+    if site_indexes is None:
+        _print_next_step(output_directory, site_count)
+    else:
+        print_line(f"Wrote {len(site_indexes)} of the {site_count} sites to {output_directory}.")
 
 
 @app.command("partition")

@@ -75,7 +75,9 @@ def write_events(directory: Path, events: pl.DataFrame, *, shard_index: int = 0)
     write_table(path, events.sort("subject_id", "time", maintain_order=True))
 
 
-def write_labels(directory: Path, task: str, labels: pl.DataFrame, *, is_binary: bool) -> None:
+def write_labels(
+    directory: Path, task: str, labels: pl.DataFrame, *, is_binary: bool, shard_index: int = 0
+) -> None:
     """Write `_ROW_KEY` and `label` under the value column of the task's type. No labels give no file."""
     label = pl.col("label")
     value = (
@@ -84,7 +86,7 @@ def write_labels(directory: Path, task: str, labels: pl.DataFrame, *, is_binary:
         else label.cast(pl.Float32).alias("float_value")
     )
     if labels.height:
-        path = directory / layout.LABELS_DIRECTORY / task / "0.parquet"
+        path = directory / layout.LABELS_DIRECTORY / task / f"{shard_index}.parquet"
         write_table(path, labels.select(*_ROW_KEY, value).sort(_ROW_KEY))
 
 

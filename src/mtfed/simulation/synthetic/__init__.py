@@ -1,5 +1,5 @@
 """The seeded synthetic cohort, written as MEDS."""
 
-from mtfed.simulation.synthetic.cohort import synthesize_cohort
+from mtfed.simulation.synthetic.synthesis import synthesize_cohort
 
 __all__ = ["synthesize_cohort"]

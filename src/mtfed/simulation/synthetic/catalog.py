@@ -3,6 +3,9 @@
 from dataclasses import dataclass, replace
 from typing import Literal
 
+COHORT_FORMAT_VERSION = 1
+MINIMUM_SITE_SIZE = 80
+
 
 @dataclass(frozen=True)
 class Code:

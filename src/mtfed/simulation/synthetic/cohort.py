@@ -1,8 +1,7 @@
-"""Writing the synthetic cohort."""
+"""The synthetic cohort of every variant but the large one."""
 
 import json
 import math
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -12,75 +11,24 @@ from numpy.typing import NDArray
 from mtfed.data.meds.directory import HELD_OUT_SPLIT, MAPPING_FILE, TRAIN_SPLIT, TUNING_SPLIT
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata
 from mtfed.data.output import (
-    SITES_DIRECTORY,
-    TEST_DIRECTORY,
     format_site_name,
-    stage_output,
     write_federation_files,
 )
 from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, write_rules
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.simulation.site_sizes import draw_site_sizes
 from mtfed.simulation.synthetic.allocation import allocate_labels
-from mtfed.simulation.synthetic.catalog import VARIANTS
+from mtfed.simulation.synthetic.catalog import COHORT_FORMAT_VERSION, MINIMUM_SITE_SIZE, VARIANTS
 from mtfed.simulation.synthetic.hourly import expand_hourly_labels
 from mtfed.simulation.synthetic.outcomes import OutcomeModel
 from mtfed.simulation.synthetic.population import Population, Subjects
-
-COHORT_FORMAT_VERSION = 1
-MAXIMUM_SITE_COUNT = 1000
-MINIMUM_SITE_SIZE = 80
 
 _REFERENCE_SUBJECT_COUNT = 20_000
 _MAXIMUM_TEST_SUBJECT_COUNT = 30_000
 _ENLARGED_TEST_SUBJECT_COUNT = 48_000
 _HOURLY_TEST_SUBJECT_COUNT = 4000
 _TUNING_PERIOD = 7
-_THREAD_COUNT = 4
-
-
-def synthesize_cohort(
-    output_directory: Path,
-    *,
-    site_count: int = 240,
-    seed: int = 0,
-    variant: str = "default",
-    subject_count: int | None = None,
-    report_progress: ProgressCallback = ignore_progress,
-) -> None:
-    """Write sites/<site>/, test/, features.csv, federation.toml, scenario.toml and cohort.json.
-
-    `subject_count` is the total over the sites. It defaults to 120,000 at 240 sites and grows with the
-    square root of `site_count`. The test directory has a quarter as many subjects, at most 30,000. In
-    the hospital variants it has as many, at most 48,000.
-    """
-    if not 2 <= site_count <= MAXIMUM_SITE_COUNT:
-        raise ConfigurationError(f"site_count is {site_count}; it must be from 2 to {MAXIMUM_SITE_COUNT}")
-    if variant not in VARIANTS:
-        raise ConfigurationError(f"variant is {variant!r}; it must be one of {', '.join(VARIANTS)}")
-    if subject_count is None:
-        subject_count = compute_default_subject_count(site_count)
-    if subject_count < (minimum := MINIMUM_SITE_SIZE * site_count):
-        raise ConfigurationError(
-            f"subject_count is {subject_count}; {site_count} sites need at least {minimum}"
-        )
-    cohort = SyntheticCohort(variant, seed, site_count, subject_count)
-    with stage_output(output_directory) as directory, ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        jobs = [executor.submit(cohort.write_test_set, directory / TEST_DIRECTORY)]
-        jobs += [
-            executor.submit(cohort.write_site, directory / SITES_DIRECTORY, index)
-            for index in range(site_count)
-        ]
-        try:
-            cohort.write_description(directory)
-            for index, job in enumerate(jobs, 1):
-                job.result()
-                report_progress("Writing sites", index, len(jobs))
-        finally:
-            executor.shutdown(cancel_futures=True)  # After an error or Ctrl-C, no further site is written.
 
 
 def compute_default_subject_count(site_count: int) -> int:
