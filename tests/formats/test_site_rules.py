@@ -19,8 +19,8 @@ FEATURES = [FeatureSpec(code=code, mean=50, std=20) for code in ("LACTATE", "ALB
 
 @pytest.fixture
 def directory(tmp_path):
-    """Lactate is measured at any hour, albumin has dates, and some dialyses have lost their time."""
-    events = [(s, MIDNIGHT - timedelta(hours=s % 24), "LACTATE", 40) for s in range(96)]
+    """Lactate is measured at any time, albumin has dates, and some dialyses have lost their time."""
+    events = [(s, MIDNIGHT - timedelta(hours=s % 24, minutes=7 * (s > 72)), "LACTATE", 40) for s in range(96)]
     events += [(s, MIDNIGHT, "ALBUMIN", 40) for s in range(96)]
     events += [(s, MIDNIGHT - timedelta(minutes=70) if s % 3 else None, "DIALYSIS", 40) for s in range(96)]
     labels = create_labels([(s, MIDNIGHT + timedelta(hours=6), s % 2 == 0) for s in range(96)])
