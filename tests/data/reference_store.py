@@ -76,6 +76,11 @@ class Clock:
         day = date(local_time.year, local_time.month, local_time.day)
         return self.get_start(day + timedelta(days=1)) - timedelta(microseconds=1)
 
+    def get_result_time(self, result):
+        if result.result_time is None:
+            return datetime.min
+        return self.get_end(result.result_time, is_midnight_date=self.style != "relative")
+
     def get_known_time(self, result):
         """Return when `result` is known: `datetime.min` if always, and `datetime.max` if never.
 
@@ -99,16 +104,30 @@ class Store:
     """By `Result.key`."""
     labels: dict
     """By subject and local prediction time."""
+    versions: dict
+    """By `Result.key`, the earlier versions of a result, and then its current or cancelled one."""
 
     def append(self, results, labels):
         """A result replaces that of its key, unless it is empty or older. A cancelled one removes it."""
-        stored = self.results | {
-            result.key: result
-            for result in results
-            if result.value is not None and not result.is_older(self.results.get(result.key, result))
-        }
-        stored = {key: result for key, result in stored.items() if result.status == "final"}
-        return Store(stored, self.labels | labels)
+        versions = dict(self.versions)
+        for result in (result for result in results if result.value is not None):
+            *earlier, stored = versions.get(result.key, [result])
+            current = stored if result.is_older(stored) else result
+            current = replace(current, result_time=current.result_time or stored.result_time)
+            earlier = [item for item in (*earlier, stored, result) if item.is_older(current)]
+            versions[result.key] = (*earlier, current)
+        stored = {key: chain[-1] for key, chain in versions.items() if chain[-1].status == "final"}
+        return Store(stored, self.labels | labels, versions)
+
+    def list_known_results(self, clock, subject, code, now):
+        """List the version of each result that was the last one at `now`."""
+        results = []
+        for key, chain in self.versions.items():
+            if key[:2] == (subject, code):
+                times = [clock.get_result_time(item) for item in chain]
+                last_time = max((time for time in times if time <= now), default=None)
+                results += [item for item, time in zip(chain, times, strict=True) if time == last_time]
+        return {item for item in results if item.status == "final" and clock.get_known_time(item) <= now}
 
     def remove_subject(self, subject):
         return replace(
@@ -122,11 +141,8 @@ class Store:
     def compute_channels(self, clock, subject, code, prediction_time):
         """Return the last, lowest, highest and mean value, the count and the recency."""
         now = clock.get_start(prediction_time)
-        events = {
-            (clock.get_known_time(result), result.value)
-            for result in self.results.values()
-            if (result.subject, result.code) == (subject, code) and clock.get_known_time(result) <= now
-        }
+        results = self.list_known_results(clock, subject, code, now)
+        events = {(clock.get_known_time(result), result.value) for result in results}
         if not events:
             return [0.0] * 6
         last_time = max(known_time for known_time, _ in events)

@@ -399,3 +399,31 @@ def test_a_correction_keeps_the_omitted_specimen_and_the_unit_of_an_equal_result
     import_lines(f"{HEADER},status", f"{ROW},{value},final")
     stored = pl.read_parquet(tmp_path / "meds/data").select("numeric_value", "unit", "modifier", "status")
     assert stored.rows() == [(value, unit, "Urine", "final")]
+
+
+@pytest.mark.parametrize("cells", ["13:05", "1:05 PM", "23:59:30"])
+def test_a_later_time_of_day_without_a_date_raises_a_question(import_lines, cells):
+    with pytest.raises(DataError, match=f"later time '2024-06-12 {cells}' in column 'checked'"):
+        import_lines(f"{HEADER},checked", f"{ROW},4,{cells}")
+
+
+def test_a_time_of_day_after_midnight_raises_a_question_and_then_delays_its_row(import_lines, read_events):
+    lines = f"{HEADER},checked", "1,2024-06-12 23:20,K,4,00:40"
+    with pytest.raises(DataError, match="--rename 'checked=known_time'"):
+        import_lines(*lines)
+    import_lines(*lines, renames={"checked": "known_time"})
+    assert read_events("time") == [(datetime(2024, 6, 13, 0, 40),)]
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells"),
+    [
+        ("ordered", "05:50"),
+        ("ordered", "06:20"),
+        ("order_date,order_time", "2024-06-11,13:05"),
+        ("duration", "10:00"),
+    ],
+)
+def test_an_earlier_time_of_day_raises_no_question(import_lines, read_events, columns, cells):
+    import_lines(f"{HEADER},{columns}", f"{ROW},4,{cells}")
+    assert read_events("time") == [(TIME,)]

@@ -1,7 +1,6 @@
 """Inputs that are still misread. journal/ambiguous-inputs.md gives the other valid reading of each."""
 
 import numpy as np
-import polars as pl
 import pytest
 
 from mtfed.data.importing.importer import import_csv
@@ -10,10 +9,8 @@ from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import (
     NOW,
-    create_events,
     create_labels,
     load_features,
-    read_events,
     state_rules,
     subtract_hours,
     write_meds,
@@ -70,14 +67,3 @@ def test_a_preterm_birth_that_selects_the_positives_is_a_feature_once_it_is_stat
     events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
     assert not load_first_code(tmp_path, events).size
     assert load_first_code(state_rules(tmp_path, static_codes=("X",)), events).any()
-
-
-@mark_known_issue("an append does not read the result times in another tool's columns")
-def test_a_correction_keeps_the_result_time_of_another_tools_row(tmp_path):
-    events = create_events([(1, subtract_hours(3), "X", 4)]).with_columns(storetime=pl.lit(NOW))
-    directory = write_meds(tmp_path / "meds", events)
-    (path := tmp_path / "events.csv").write_text(
-        f"subject_id,time,code,numeric_value\n1,{subtract_hours(3)},X,5\n"
-    )
-    import_csv([path], directory, options=ImportOptions(is_append=True))
-    assert read_events(directory).select("time", "numeric_value").rows() == [(NOW, 5)]

@@ -135,6 +135,7 @@ class DataDirectory:
         options = ImportOptions(
             is_append=is_append,
             dated_results="replace",
+            export_order="newer",
             time_unit="hours" if self._clock.style == "relative" else None,
         )
         import_csv(
@@ -223,7 +224,7 @@ class DataPathMachine(RuleBasedStateMachine):
         self.apply_batch([*rows, Result(CROWD[0], "WEIGHT", None, 20)], {})
 
     def apply_batch(self, rows, labels):
-        previous, previous_features = self.history[-1] if self.history else (Store({}, {}), {})
+        previous, previous_features = self.history[-1] if self.history else (Store({}, {}, {}), {})
         convert_time = self.clock.convert_time
         rows = [
             replace(row, time=convert_time(row.time), result_time=convert_time(row.result_time))
@@ -240,12 +241,13 @@ class DataPathMachine(RuleBasedStateMachine):
         self.history.append((store, features))
         self.check_model()
         # Isolation and causality: only a subject's own change that is known by then changes a row.
-        changes = set(store.results.values()) ^ set(previous.results.values())
         for (subject, time), label in previous.labels.items():
             now = self.clock.get_start(time)
             for index, code in enumerate(CODES):
-                series = [row for row in changes if (row.subject, row.code) == (subject, code)]
-                if all(self.clock.get_known_time(row) > now for row in series):
+                states = (
+                    item.list_known_results(self.clock, subject, code, now) for item in (store, previous)
+                )
+                if next(states) == next(states):
                     actual, expected = (
                         features[store.labels[subject, time]][index],
                         previous_features[label][index],

@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 
 from mtfed.cli.main import app
 from mtfed.data.dataset import load_dataset, load_site_dataset
+from mtfed.data.importing.erased_subjects import ERASED_SUBJECTS_FILE
 from mtfed.data.importing.erasure import erase_subjects
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
@@ -203,6 +204,9 @@ def test_a_kill_leaves_the_old_or_the_new_data(append_rows, directory, tmp_path,
     count = len(list(tmp_path.glob("killed_*")))
     *states, new_state = (read_contents(tmp_path / f"killed_{index}") for index in range(count))
     old_state = read_contents(directory)
+    for state in (*states, new_state):  # Each erasure draws a key.
+        if ERASED_SUBJECTS_FILE in state:
+            state[ERASED_SUBJECTS_FILE] = len(json.loads(state[ERASED_SUBJECTS_FILE])["entries"])
     assert old_state != new_state and len(states) > 3
     assert [state for state, _ in itertools.groupby(states)] == [old_state, new_state]
 

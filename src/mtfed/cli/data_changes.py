@@ -1,4 +1,4 @@
-"""`mtfed data undo` and `mtfed data remove`: taking rows out of a MEDS directory."""
+"""`mtfed data undo`, `remove` and `unblock`: taking rows out of a MEDS directory."""
 
 from typing import Annotated
 
@@ -8,6 +8,11 @@ from mtfed.cli.data import MedsArgument
 from mtfed.cli.output import JsonOption, print_json, print_line, print_warning
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from mtfed.site.state import SiteState
+
+_SubjectsOption = Annotated[
+    list[str],
+    typer.Option(metavar="ID", help="The patient's identifier as imported, or its subject_id. Repeatable."),
+]
 
 
 def undo_import(directory: MedsArgument, as_json: JsonOption = False) -> None:
@@ -29,12 +34,7 @@ def undo_import(directory: MedsArgument, as_json: JsonOption = False) -> None:
 
 def remove_subjects(
     directory: MedsArgument,
-    subject: Annotated[
-        list[str],
-        typer.Option(
-            metavar="ID", help="The patient's identifier as imported, or its subject_id. Repeatable."
-        ),
-    ],
+    subject: _SubjectsOption,
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
@@ -62,5 +62,13 @@ def remove_subjects(
         return
     print_line(
         f"Erased {summary.event_count:,} events and {summary.label_count:,} labels from "
-        f"{summary.changed_file_count:,} files. Omit the patient from later exports."
+        f"{summary.changed_file_count:,} files. Later imports skip the patient, until `mtfed data unblock`."
     )
+
+
+def unblock_erased_subjects(directory: MedsArgument, subject: _SubjectsOption) -> None:
+    """Let later imports add an erased patient again. It restores no row."""
+    from mtfed.data.importing.erasure import unblock_subjects
+
+    unblock_subjects(directory, subject)
+    print_line(f"Later imports into {directory} add the rows of {', '.join(subject)} again.")

@@ -86,6 +86,10 @@ def import_data(
         Literal["add", "replace"] | None,
         typer.Option(help="Whether a result with only a date adds to the stored ones of that date."),
     ] = None,
+    export_order: Annotated[
+        Literal["older", "newer"] | None,
+        typer.Option(help="Whether the export is older than imported ones, and so corrects none of theirs."),
+    ] = None,
     wide: Annotated[
         bool, typer.Option("--wide", help="An event file without a code column has one column per code.")
     ] = False,
@@ -127,6 +131,7 @@ def import_data(
         has_literal_quotes=literal_quotes,
         similar_identifiers=similar_identifiers,
         dated_results=dated_results,
+        export_order=export_order,
         mapping_path=mapping,
     )
     sources = [_parse_label_source(entry) for entry in labels or []]
@@ -164,8 +169,10 @@ def _print_import_summary(summary: ImportSummary) -> None:
         if file.unused_columns:
             print_line(f"  unused columns: {', '.join(map(repr, file.unused_columns))}")
         for description, diagnostic in file.diagnostics.items():
-            example = f"first on line {diagnostic.first_line}: {diagnostic.example[:60]!r}"
-            print_line(f"  {description}: {diagnostic.row_count:,} ({example})")
+            example = f": {diagnostic.example[:60]!r}" if diagnostic.example else ""
+            print_line(
+                f"  {description}: {diagnostic.row_count:,} (first on line {diagnostic.first_line}{example})"
+            )
     if summary.tasks:
         rows = (
             (name, task.type, task.label_count, task.label_count_without_events)

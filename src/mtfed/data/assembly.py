@@ -49,7 +49,7 @@ def assemble_site_dataset(
         names = ", ".join(splits["split"].unique().sort())
         raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory} has {names}")
     rows = rows.filter(_has_subject(subject_ids))
-    timelines = Timelines.from_rows(rows, reader.zones)
+    timelines = Timelines(rows, reader.zones)
     table, profile, messages = extract_events(
         reader, rows, _summarize_labels(rows), timelines, features, survey=survey
     )
@@ -153,7 +153,7 @@ def _load_scored_rows(
     features: Sequence[FeatureSpec],
     observe_events: EventObserver | None,
 ) -> Dataset:
-    timelines = Timelines.from_rows(rows, reader.zones)
+    timelines = Timelines(rows, reader.zones)
     table, _, messages = extract_events(
         reader, rows, _summarize_labels(rows), timelines, features, observe_events=observe_events
     )
@@ -174,7 +174,7 @@ def _create_dataset(
 ) -> Dataset:
     subject_ids, prediction_times = (rows[column].to_numpy(writable=True) for column in ROW_KEY)
     features = EventFeatures(table, subject_ids, prediction_times)
-    if timelines.table is not None:
+    if timelines.has_copies:
         features = EventFeatures(
             table, *(column.to_numpy(writable=True) for column in timelines.assign_rows(rows))
         )

@@ -132,12 +132,10 @@ def extract_events(
         for batch in itertools.chain(
             reader.iterate_stored_events(), [] if reader.count_events() else [STORED_SCHEMA.to_frame()]
         ):
-            profiler.add_events(events := annotate_events(batch, rules, last_rows))
-            builder.add_events(
-                timelines.assign_events(
-                    events.lazy().filter(is_feature).select(NORMALIZED_COLUMNS).drop("code", "unit").collect()
-                )
-            )
+            versions = annotate_events(batch, rules, last_rows, keeps_versions=True)
+            profiler.add_events(events := versions.filter(pl.col("superseded_time").is_null()))
+            selected = versions.lazy().filter(is_feature).select(*NORMALIZED_COLUMNS, "superseded_time")
+            builder.add_events(timelines.assign_events(selected.drop("code", "unit").collect()))
             if observe_events:
                 observe_events(events)
             if survey and is_surveying:

@@ -9,6 +9,7 @@ import polars as pl
 import pyarrow as pa
 from pyarrow import compute, parquet
 
+from mtfed.data.importing.erased_subjects import ErasedSubjects
 from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.identifiers import map_identifier, read_original_identifiers
@@ -47,6 +48,7 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
                 f"{directory} has no subject {', '.join(map(repr, unknown))}, so none of its files was "
                 "changed"
             )
+        _record_erasure(update, list(subject_ids.values()))
     event_count, label_count = (
         sum(count for name, count in counts.items() if name.startswith(f"{parent}/"))
         for parent in (layout.EVENTS_DIRECTORY, layout.LABELS_DIRECTORY)
@@ -57,6 +59,31 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
         label_count=label_count,
         changed_file_count=len(counts),
     )
+
+
+def unblock_subjects(directory: Path, identifiers: Sequence[str]) -> None:
+    """Let later imports add the erased subjects with `identifiers` again."""
+    layout.list_event_files(directory)
+    with stage_update(directory) as update:
+        erased = ErasedSubjects.read_from(directory)
+        for identifier, subject_id in resolve_identifiers(directory, identifiers).items():
+            if not erased.has_subject(subject_id):
+                raise DataError(f"{directory} has no erased subject {identifier!r}, so nothing was changed")
+            erased = erased.remove_subject(subject_id)
+        erased.stage_file(update)
+
+
+def _record_erasure(update: Update, subject_ids: Sequence[int]) -> None:
+    erased, originals = (
+        ErasedSubjects.read_from(update.directory),
+        read_original_identifiers(update.directory),
+    )
+    names = (
+        {} if originals is None else dict(originals.filter(pl.col("subject_id").is_in(subject_ids)).rows())
+    )
+    for subject_id in subject_ids:
+        erased = erased.add_subject(names.get(subject_id, str(subject_id)), subject_id)
+    erased.stage_file(update)
 
 
 def resolve_identifiers(directory: Path, identifiers: Sequence[str]) -> dict[str, int]:

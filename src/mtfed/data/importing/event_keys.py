@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import polars as pl
 
 from mtfed.data.importing.births import list_birth_codes
+from mtfed.data.meds.events import TIME_RANGE, ForeignColumns
 from mtfed.data.rules import calendar, times
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import DataRules
@@ -16,6 +17,7 @@ from mtfed.data.sources.cells import parse_result
 from mtfed.data.store.facts import DATE, EVENT_FACTS, EXACT, INSTANT, OFFSET, TIME_TYPE
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.statuses import list_excluded_statuses, normalize_status
+from mtfed.data.store.versions import VERSIONS_COLUMN, has_versions
 from mtfed.data.vocabulary import normalize_spelling
 
 _COMPARED_SCHEMA = pl.Schema({**EVENT_FACTS, "time": TIME_TYPE, "batch": pl.Int32()})
@@ -43,15 +45,32 @@ def convert_rows(rows: pl.DataFrame, zone: str | None = None) -> pl.DataFrame:
     return rows.with_columns(pl.col("code", "text_value").str.strip_chars(), _NUMBER.fill_nan(None))
 
 
+def _convert_times(times: pl.Series) -> pl.Series:
+    return times.cast(TIME_TYPE).clip(*TIME_RANGE)
+
+
 @dataclass(frozen=True)
 class EventDescriber:
     rules: DataRules
     mapping: CodeMapping
     zones: HospitalZones
+    modifier_columns: Sequence[str]
 
-    def describe_events(self, stored: Sequence[Shard], rows: pl.DataFrame) -> pl.DataFrame:
+    def convert_shards(self, shards: Sequence[Shard]) -> pl.DataFrame:
+        """Like `convert_rows`, with the versions and what the reader takes from another tool's columns."""
+        ignored_names, tables = self.rules.stated.ignored_columns, [_COMPARED_SCHEMA.to_frame()]
+        modifier_names = [name for name in self.modifier_columns if name not in ignored_names]
+        for shard in (shard for shard in shards if shard.rows.height):
+            columns = ForeignColumns(shard.column_types, modifier_names, ignored_names)
+            rows = columns.add_facts(convert_rows(shard.rows, shard.zone), shard.rows, _convert_times)
+            tables.append(
+                rows.with_columns(shard.rows[VERSIONS_COLUMN]) if has_versions(shard.rows) else rows
+            )
+        return pl.concat(tables, how="diagonal")
+
+    def describe_events(self, stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
         """Return the `stored` events and then `rows`, with `is_new`, and their `index` in either."""
-        old = pl.concat(convert_rows(shard.rows, shard.zone) for shard in stored).with_row_index()
+        old = stored.select(_COMPARED_SCHEMA.names()).with_row_index()
         new = convert_rows(rows).with_row_index()
         events = pl.concat([old.with_columns(is_new=False), new.with_columns(is_new=True)], rechunk=True)
         return self._describe_units(self._describe_times(self._describe_results(events)))

@@ -11,13 +11,15 @@ import polars as pl
 
 from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
-from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.history import MISSED_REMARK, ImportHistory
 from mtfed.data.importing.result_ids import SERIES_KEY, check_result_ids, remove_superseded_rows
+from mtfed.data.importing.versions import insert_late_versions, keep_replaced_versions
 from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
-from mtfed.data.store.facts import select_period_end, subtract_offset
+from mtfed.data.store.facts import subtract_offset
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.statuses import RETRACTED_STATUS
+from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
@@ -28,9 +30,7 @@ _DETAILS = ("value", "text_value", "unit_key", "status", "known_time", "modifier
 _SOURCE_FLAGS = ("has_end_time", "has_retraction_column")
 _KNOWN_TIME_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 _KNOWN_TIME = subtract_offset(pl.col("known_time"), pl.col("known_utc_offset_seconds"))
-_KNOWN_END_TIME = subtract_offset(
-    select_period_end(pl.col("known_time"), pl.col("known_time_kind")), pl.col("known_utc_offset_seconds")
-)
+_HAS_CONTENT = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()
 _REPEAT, _SAME_DATE, _SAME_KEY = range(3)
 """The `level` of a link. With `_REPEAT`, a stored 00:00 and a new date match only if their results do."""
 
@@ -44,8 +44,10 @@ class EventMerger:
         rows = remove_superseded_rows(rows, self._describer.rules.stated)
         flags, rows = rows.select(_SOURCE_FLAGS).with_row_index(), rows.drop(_SOURCE_FLAGS)
         if not any(shard.rows.height for shard in stored):
+            self._history.observe_other_rows()
             return pl.Series(dtype=pl.get_index_type()), rows
-        events = self._adopt_spellings(self._describer.describe_events(stored, rows))
+        stored_rows = self._describer.convert_shards(stored)
+        events = self._adopt_spellings(self._describer.describe_events(stored_rows, rows))
         check_result_ids(events, self._history)
         events = events.join(events.filter("is_new").select(SERIES_KEY), SERIES_KEY, "semi")
         events = events.with_columns(has_known_kind=pl.col("batch").fill_null(0) > MIGRATED_BATCH_NUMBER)
@@ -64,8 +66,13 @@ class EventMerger:
             is_known=self._history.is_known(),
         )
         links = links.filter(pl.col("level") > _REPEAT)
-        skipped = self._select_skipped_rows(old, new, links)
+        is_linked = pl.col("group").is_in(links["group_new"].implode())
+        if new.select((pl.col("is_repeated") | ~is_linked).any()).item():
+            self._history.observe_other_rows()
+        skipped, earlier = self._select_skipped_rows(old, new, links)
+        late_versions = _pair_rows(old, earlier, links)
         new = new.join(skipped, "index", "anti")
+        new = new.join(self._select_missed_rows(old, new, links), "index", "anti")
         active = new.remove("is_known", "is_repeated")
         pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
         self._check_dated_results(old, active, links)
@@ -75,7 +82,12 @@ class EventMerger:
         self._history.check_corrections(_list_corrections(replaced, active, links))
         added_indexes = new.filter(is_repeated=False)["index"].sort()
         rows = _inherit_details(rows, replaced, active, links)
-        return replaced["index"], rows[added_indexes]
+        replacements = _pair_rows(replaced, active.filter(is_repeated=False), links)
+        rows = keep_replaced_versions(rows, stored_rows, replacements, self._history)
+        late_versions = late_versions.remove(pl.col("stored_index").is_in(replaced["index"].implode()))
+        extended_indexes, extended = insert_late_versions(rows, stored_rows, late_versions)
+        added = pl.concat([rows[added_indexes], extended], how="diagonal_relaxed")
+        return pl.concat([replaced["index"], extended_indexes]), added
 
     def _adopt_spellings(self, events: pl.DataFrame) -> pl.DataFrame:
         """Compare a new row under the stored spelling of its code, unless both are in use at its time.
@@ -145,10 +157,14 @@ class EventMerger:
         )
         return pl.concat(tables).drop_nulls("level").group_by("group", "group_new").max()
 
-    def _select_skipped_rows(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
-        """Select the rows that would undo a correction, and the placeholders beside a stored birth."""
-        has_content = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()
-        groups = links.join(old.filter(has_content), "group", "semi").select(group="group_new")
+    def _select_skipped_rows(
+        self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame
+    ) -> tuple[pl.DataFrame, pl.DataFrame]:
+        """Select the rows that would undo a correction, and the placeholders beside a stored birth.
+
+        The second result has those of them that are an earlier version of a stored result.
+        """
+        groups = links.join(old.filter(_HAS_CONTENT), "group", "semi").select(group="group_new")
         candidates = new.filter(is_repeated=False).join(groups, "group", "semi")
         outdated = candidates.filter("is_known", is_consistent=False)
         self._history.record_remark(
@@ -157,7 +173,7 @@ class EventMerger:
         births = candidates.filter("is_birth", ~pl.col("has_value") | is_epoch(pl.col("time")))
         self._history.record_remark("skipped: placeholder date beside a stored birth", births)
         stored = (
-            old.filter(has_content, is_repeated=False)
+            old.filter(_HAS_CONTENT, is_repeated=False)
             .group_by("group")
             .agg(stored_time=_KNOWN_TIME.max(), is_retracted=pl.col("is_excluded").any())
         )
@@ -169,7 +185,7 @@ class EventMerger:
         earlier = (
             candidates.join(stored, "group")
             .filter(
-                pl.col("stored_time") > _KNOWN_END_TIME,
+                pl.col("stored_time") > KNOWN_END_TIME,
                 ~pl.col("has_end_time"),  # A correction may move the end to an earlier time.
                 ~pl.col("is_excluded"),
                 ~pl.col("is_equal") | pl.col("is_retracted"),
@@ -177,8 +193,24 @@ class EventMerger:
             )
             .unique("index")
         )
-        self._history.record_remark("skipped: the stored result has a later known_time", earlier)
-        return pl.concat(rows.select("index") for rows in (outdated, births, earlier))
+        self._history.record_remark("the stored result has a later known_time, and stays", earlier)
+        return pl.concat(rows.select("index") for rows in (outdated, births, earlier)), earlier
+
+    def _select_missed_rows(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+        """Select the rows of a missed export that no `known_time` orders after the stored ones."""
+        stored = old.filter(_HAS_CONTENT, is_repeated=False).select(
+            "group", "batch", stored_source_index="source_index", stored_time=KNOWN_END_TIME
+        )
+        stored = links.filter(level=_SAME_KEY).join(stored.unique(), "group")
+        changes = (
+            new.filter(_HAS_CONTENT, is_repeated=False, is_consistent=False, is_known=False)
+            .select("index", "code", "source_index", "source_line", time=_KNOWN_TIME, group_new="group")
+            .join(stored, "group_new")
+            .remove(pl.col("time") > pl.col("stored_time"))
+        )
+        missed = self._history.select_outdated_rows(changes).unique("index")
+        self._history.record_remark(MISSED_REMARK, missed)
+        return missed
 
     def _check_dated_results(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> None:
         """Refuse a result that may correct a stored one of its date, or add to it."""
@@ -194,6 +226,22 @@ class EventMerger:
                     "export has all of a date's results of a code, or --dated-results add if it has only new "
                     "ones"
                 )
+
+
+def _pair_rows(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+    """Pair each row of `old` that has a `known_time` with the first row of `new` that has its key."""
+    stored = old.drop_nulls("known_time").select(
+        "group",
+        "batch",
+        stored_index="index",
+        stored_source_index="source_index",
+        stored_result="result",
+        stored_status="status",
+    )
+    first_rows = new.sort(~pl.col("has_value"), "index").unique("group", keep="first")
+    first_rows = first_rows.select("index", "source_index", "result", "status", group_new="group")
+    pairs = stored.join(links, "group").join(first_rows, "group_new").sort("stored_index", "index")
+    return pairs.unique("stored_index", keep="first", maintain_order=True)
 
 
 def _is_paired(pairs: pl.DataFrame, column: str) -> pl.Expr:
@@ -282,7 +330,7 @@ def _inherit_details(
     has_time = ~is_maximum_date(pl.col("known_time"))
     stored = replaced.join(links.select("group", "group_new"), "group").group_by("group_new")
     details = stored.agg(
-        pl.col(_KNOWN_TIME_COLUMNS).filter(has_time).sort_by(_KNOWN_END_TIME.filter(has_time)).last(),
+        pl.col(_KNOWN_TIME_COLUMNS).filter(has_time).sort_by(KNOWN_END_TIME.filter(has_time)).last(),
         modifier=pl.when(pl.col("modifier").n_unique() == 1).then(pl.min("written_modifier")),
         unit=pl.when(pl.col("unit").n_unique() == 1, pl.all("is_equal")).then(pl.first("unit")),
     )

@@ -1,6 +1,6 @@
 """Importing tables of events and labels into a new or an existing MEDS directory, as one batch."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import polars as pl
@@ -18,6 +18,7 @@ from mtfed.data.importing.subjects import resolve_subjects
 from mtfed.data.importing.units import UNITS_FILE, check_units, read_stored_units
 from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
+from mtfed.data.meds.events import read_modifier_columns
 from mtfed.data.output import check_empty
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import RULES_FILE, DataRules
@@ -25,7 +26,7 @@ from mtfed.data.rules.selection import read_directory_rules
 from mtfed.data.rules.times import IS_PERIOD, convert_local_times
 from mtfed.data.rules.zones import HospitalZones, format_offset
 from mtfed.data.sources.event_files import UNIT_SCHEMA, EventFiles
-from mtfed.data.sources.files import SourceContext
+from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.label_files import LabelFiles
 from mtfed.data.sources.roles import merge_header_rules
 from mtfed.data.sources.time_columns import OffsetCheck
@@ -91,22 +92,31 @@ def _stage_import(
         update, shards, task_names, context.files, events.files, options.similar_identifiers
     )
     context.subject_ids = subjects.select("identifier", "subject_id")
+    for file in context.files:
+        file.skip_erased_subjects()
 
-    history, survey = ImportHistory(batches, context.files), Survey(rules, mapping)
+    history, survey = ImportHistory(batches, context.files, options.export_order), Survey(rules, mapping)
+    tables = [file for file in context.files if isinstance(file, SourceFile)]
     is_utc = True in context.offsets.descriptions
     zones = _select_zones(rules, shards.zone, context.offsets.first_seconds) if is_utc else HospitalZones()
-    merger = EventMerger(EventDescriber(rules, mapping, zones), history, options.dated_results)
+    describer = EventDescriber(rules, mapping, zones, read_modifier_columns(directory))
+    merger = EventMerger(describer, history, options.dated_results)
 
     def merge_events(stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
         survey.observe_events(rows)
         return merger.merge_rows(stored, rows)
 
-    frames = (_add_event_times(frame, zones) for frame in events.iterate_events())
-    event_changes = writer.write_rows(shards, frames, merge_events)
+    def iterate_events() -> Iterator[pl.DataFrame]:
+        for frame in events.iterate_events():
+            history.observe_events(frame)
+            yield _add_event_times(frame, zones)
+
+    event_changes = writer.write_rows(shards, iterate_events(), merge_events)
     label_writer = LabelWriter(
         writer, labels, history, zones, subjects.filter("has_events"), rules.stated.label_midnight == "time"
     )
     tasks = {task: label_writer.write_task(task, shards.zone) for task in labels.tasks}
+    history.raise_question()
 
     codes = pl.concat([stored_codes, events.codes]).unique().sort()
     writer.extend_table(
@@ -115,9 +125,7 @@ def _stage_import(
         UNIT_SCHEMA.names(),
     )
     mapped_count = stage_metadata(writer, subjects, codes, is_initial=is_initial)
-    rules = replace(
-        rules, columns=merge_header_rules(rules.columns, [file.header_rules for file in context.files])
-    )
+    rules = replace(rules, columns=merge_header_rules(rules.columns, [file.header_rules for file in tables]))
     if is_utc and zones.names == ("UTC",):  # The events may have only dates.
         for rows in (rows for task in labels.tasks for rows in labels.iterate_labels(task)):
             survey.observe_offsets(rows.select("utc_offset_seconds", time="prediction_time"))
@@ -129,10 +137,14 @@ def _stage_import(
             label_columns[task] = sorted({*names, *label_columns.get(task, ())})
     warnings += stage_rules(writer, rules, options.statuses, codes, mapping, label_columns)
     has_offsets = next(
-        (file.times.has_offsets for file in context.files if file.times.has_offsets is not None), None
+        (file.times.has_offsets for file in tables if file.times.has_offsets is not None), None
     )
     writer.write_record(
-        history.sources, has_offsets=has_offsets, is_initial=is_initial, label_columns=label_columns
+        history.sources,
+        last_event_time=history.last_event_time,
+        has_offsets=has_offsets,
+        is_initial=is_initial,
+        label_columns=label_columns,
     )
     return ImportSummary(
         batch_number=writer.number,
@@ -143,7 +155,7 @@ def _stage_import(
         files=files,
         tasks=tasks,
         event_changes=event_changes,
-        warnings=warnings + list(history.warnings.values()),
+        warnings=warnings,
     )
 
 

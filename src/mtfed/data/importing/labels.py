@@ -5,17 +5,18 @@ from dataclasses import dataclass
 
 import polars as pl
 
-from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.history import MISSED_REMARK, ImportHistory
 from mtfed.data.importing.records import TaskSummary
 from mtfed.data.importing.units import stage_label_unit
-from mtfed.data.meds.directory import LABELS_DIRECTORY
+from mtfed.data.meds.directory import LABELS_DIRECTORY, list_parquet_files
 from mtfed.data.rules.calendar import is_midnight, is_placeholder_date
 from mtfed.data.rules.times import convert_local_times
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.data.sources.label_files import LabelFiles
 from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.batches import ADDED_DIRECTORY, format_batch_name
 from mtfed.data.store.facts import DATE, INSTANT, LABEL_FACTS, TIME_TYPE
-from mtfed.data.store.shards import Shard, ShardSet
+from mtfed.data.store.shards import Shard, ShardSet, read_shard
 from mtfed.protocol.errors import DataError
 
 _ROW_KEY = ["subject_id", "prediction_time"]
@@ -119,12 +120,29 @@ class LabelWriter:
         )
         # A repeat records the time kind of another tool's label, which its local day depends on.
         repeats = pairs.filter(is_equal, _KIND.eq_missing(pl.col("stored_kind")) | (not self.zones.names))
-        kept = pl.concat([outdated, repeats])
+        if pairs.remove(is_equal).height < rows.height:
+            self.history.observe_other_rows()
+        changes = pairs.filter(~self.history.is_known(), ~is_equal)
+        kept = pl.concat([outdated, repeats, self._select_missed_labels(task, changes)])
         replaced = pairs.join(kept, "stored_index", "anti")
         self.history.check_corrections(replaced.remove(is_equal))
         return replaced["stored_index"].unique(), rows.join(
             kept, "index", "anti", maintain_order="left"
         ).drop("index", "label")
+
+    def _select_missed_labels(self, task: str, changes: pl.DataFrame) -> pl.DataFrame:
+        """Select those `changes` that would replace the label of a newer export."""
+        origins = [changes.select(_ROW_KEY).clear().with_columns(batch=pl.lit(0, pl.Int32))]
+        numbers = self.history.list_newer_batches() if changes.height else []
+        for number in numbers:
+            name = f"{format_batch_name(number)}/{ADDED_DIRECTORY}/{LABELS_DIRECTORY}/{task}"
+            for path in list_parquet_files(self.writer.update.directory / name):
+                keys = read_shard(path).rows.select(_ROW_KEY).join(changes, _ROW_KEY, "semi")
+                origins.append(keys.with_columns(batch=pl.lit(number, pl.Int32)))
+        located = changes.join(pl.concat(origins), _ROW_KEY).with_columns(stored_source_index=None)
+        missed = self.history.select_outdated_rows(located).unique("index")
+        self.history.record_remark(MISSED_REMARK, missed, "label")
+        return missed.select(changes.columns)
 
     def _list_times(self, rows: pl.DataFrame, stored: Sequence[Shard]) -> list[pl.Series]:
         """List `prediction_time`, and the instants at which another tool may have stored each date."""

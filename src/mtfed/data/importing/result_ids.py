@@ -3,6 +3,7 @@
 import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.versions import fold_versions
 from mtfed.data.rules.records import StatedRules
 from mtfed.data.store.statuses import list_excluded_statuses
 from mtfed.protocol.errors import DataError
@@ -19,7 +20,10 @@ def remove_superseded_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFr
     if rows["result_id"].count() and rows["source_index"].n_unique() > 1:
         has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
         last_index = pl.col("source_index").filter(has_content).max().over(*SERIES_KEY, result_id)
-        rows = rows.remove(result_id.is_not_null() & (pl.col("source_index") < last_index))
+        is_superseded = result_id.is_not_null() & (pl.col("source_index") < last_index)
+        rows = fold_versions(
+            rows, rows.select(is_superseded).to_series(), [*map(pl.col, SERIES_KEY), result_id]
+        )
     excluded = list_excluded_statuses(rows["status"], stated)
     if not excluded.len():
         return rows
@@ -37,7 +41,8 @@ def remove_superseded_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFr
         retractions, retractions.columns[: len(key)], "left", nulls_equal=True, maintain_order="left"
     )
     is_later = (pl.col("known_time") > pl.col("retraction_time")).fill_null(False)
-    return rows.remove(marks.select(pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later).to_series())
+    is_retracted = pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later
+    return fold_versions(rows, marks.select(is_retracted).to_series(), key)
 
 
 def check_result_ids(events: pl.DataFrame, history: ImportHistory) -> None:

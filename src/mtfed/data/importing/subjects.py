@@ -1,35 +1,31 @@
 """Giving each patient one `subject_id`, across the files of an import and across imports."""
 
-import re
-import unicodedata
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from decimal import Decimal
+from collections.abc import Mapping, Sequence
 
 import polars as pl
 
+from mtfed.data.importing.erased_subjects import ErasedSubjects
+from mtfed.data.importing.spellings import group_spellings, may_be_similar
 from mtfed.data.meds.directory import LABELS_DIRECTORY
 from mtfed.data.meds.identifiers import read_original_identifiers
-from mtfed.data.sources.files import SourceFile
+from mtfed.data.sources.files import ImportedFile
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.protocol.errors import DataError
-
-_NUMBER = re.compile(r"[-+]?\d+[.,]0{1,2}|\d+\.0*|[1-9](\.\d+)?e\d\d?", re.ASCII)
-_REFERENCE_PREFIX = re.compile(r"^(?:(?:.*/)?patient/|urn:uuid:)")
-"""FHIR writes it where another resource refers to the patient."""
-_PADDING = re.compile(r"(?:^|(?<=-))([^\W\d]*)0+(?=\d+(?:-|$))")
 
 
 def resolve_subjects(
     update: Update,
     event_shards: ShardSet,
     tasks: Sequence[str],
-    files: Sequence[SourceFile],
-    event_files: Sequence[SourceFile],
+    files: Sequence[ImportedFile],
+    event_files: Sequence[ImportedFile],
     similar_identifiers: str | None,
 ) -> pl.DataFrame:
-    """Return `subject_id`, `has_events` and `is_new` for each stored or imported `identifier`."""
+    """Return `subject_id`, `has_events` and `is_new` for each stored or imported `identifier`.
+
+    It omits the erased subjects.
+    """
     subject_id, identifier = pl.col("subject_id"), pl.col("identifier")
     label_ids = (
         ShardSet(update, f"{LABELS_DIRECTORY}/{task}", is_read_only=True).index["subject_id"]
@@ -42,10 +38,11 @@ def resolve_subjects(
         stored = pl.concat([originals, stored.join(originals, "subject_id", "anti")])
     imported = pl.concat([stored.clear(), *(file.identifiers for file in files)]).unique()
     added = imported.join(stored, "identifier", "anti")
-    added = added.sort(identifier != subject_id.cast(pl.String), identifier)
+    erased = ErasedSubjects.read_from(update.directory).list_erased_identifiers(added, similar_identifiers)
+    added = added.remove(identifier.is_in(erased)).sort(identifier != subject_id.cast(pl.String), identifier)
     subjects = pl.concat([stored.with_columns(is_stored=True), added.with_columns(is_stored=False)])
     similar = (
-        subjects.filter(_may_be_similar(identifier) | subject_id.is_duplicated())
+        subjects.filter(may_be_similar(identifier) | subject_id.is_duplicated())
         if added.height
         else subjects.clear()
     )
@@ -60,16 +57,6 @@ def resolve_subjects(
         has_events=subject_id.is_in(pl.concat([event_ids, event_shards.index["subject_id"]]).implode()),
         is_new=~subject_id.is_in(stored["subject_id"].implode()),
     )
-
-
-def _may_be_similar(identifier: pl.Expr) -> pl.Expr:
-    """Select a superset of the identifiers that `_group_spellings` groups, which takes 40 us for each."""
-    text = identifier.str.normalize("NFKC").str.to_lowercase().str.replace(_REFERENCE_PREFIX.pattern, "")
-    digits = text.str.replace(r"^([1-9](?:\.\d+)?)e\d\d?$", "$1").str.replace_all("[^1-9]+", "")
-    number = text.str.extract(r"^\D*?0*([0-9]+)\D*$")
-    # Among identifiers with one number each, equal digits apart from zeros are common.
-    has_other_form = number.is_null().any().over(digits)
-    return (pl.len().over(digits) > 1) & (has_other_form | number.is_duplicated())
 
 
 def assign_subject_ids(
@@ -93,7 +80,7 @@ def assign_subject_ids(
             )
     if similar_identifiers == "distinct":
         return subject_ids
-    for first, *others in _group_spellings(subject_ids):
+    for first, *others in group_spellings(subject_ids):
         for other in others:
             if other in stored or subject_ids[other] == subject_ids[first]:
                 continue
@@ -104,28 +91,3 @@ def assign_subject_ids(
                 )
             subject_ids[other] = subject_ids[first]
     return subject_ids
-
-
-def _group_spellings(identifiers: Iterable[str]) -> Iterator[list[str]]:
-    """Group the identifiers that differ only in letter case, padding, punctuation or number notation.
-
-    12-34 may be 1234, but it is not 123-4. Each group keeps the order of `identifiers`.
-    """
-    groups: defaultdict[str, list[str]] = defaultdict(list)
-    forms = {identifier: _normalize_identifier(identifier) for identifier in identifiers}
-    keys = {identifier: _PADDING.sub(r"\1", form) for identifier, form in forms.items()}
-    known_keys = set(keys.values())
-    for identifier, form in forms.items():
-        joined_key = _PADDING.sub(r"\1", re.sub(r"(?<=\d)-", "", form))
-        groups[joined_key if joined_key in known_keys else keys[identifier]].append(identifier)
-    return (group for group in groups.values() if len(group) > 1)
-
-
-def _normalize_identifier(identifier: str) -> str:
-    """Keep letters, digits, a leading minus sign, and a hyphen for any punctuation between two digits."""
-    text = unicodedata.normalize("NFKC", identifier).casefold()
-    text = _REFERENCE_PREFIX.sub("", text)
-    if _NUMBER.fullmatch(text) and (number := Decimal(text.replace(",", "."))) == number.to_integral():
-        text = f"{number.to_integral():f}"
-    sign = "-" if text.startswith("-") else ""
-    return sign + re.sub(r"(?<!\d)-|-(?!\d)", "", re.sub(r"[\W_]+", "-", text))

@@ -1,6 +1,6 @@
 """The rows of a dataset, and the instants at which their features are computed."""
 
-from dataclasses import dataclass
+import functools
 
 import polars as pl
 
@@ -18,6 +18,8 @@ IS_REPEATED_ROW = pl.all_horizontal(pl.col(name).eq_missing(pl.col(name).shift()
 """For a table sorted by `ROW_IDENTITY`. A hash table of 10 million keys needs several times the memory."""
 
 _TIME, _IS_DATE = pl.col("prediction_time"), pl.col(DATE_FLAG_COLUMN)
+_END_TIME = pl.col("superseded_time")
+_MINIMUM_ID = -(2**63)
 
 
 def select_date_flag(
@@ -40,36 +42,79 @@ def compute_feature_times(rows: pl.DataFrame, zones: HospitalZones) -> pl.Series
     return convert_local_times(dates, zones, is_latest=False).fill_null(rows["prediction_time"])
 
 
-@dataclass(frozen=True)
 class Timelines:
-    """Where several zones are possible, a subject's dated rows get a second copy of its events.
+    """A subject's rows that do not see the same events each get a copy of them, under a timeline's ID.
 
-    In that copy, dates end as early as the row's day starts, so that the row has the previous day's results.
-    A timed row gets the dates that end latest. Neither has a result before it can be known.
+    Where several zones are possible, dated rows get a copy in which dates end as early as the row's day
+    starts, so that the row has the previous day's results. A timed row gets the dates that end latest.
+    Neither has a result before it can be known.
+
+    The rows between two versions of a corrected result get a copy that has the earlier version.
     """
 
-    zones: HospitalZones
-    table: pl.DataFrame | None
-    """`subject_id`, `DATE_FLAG_COLUMN` and `timeline_id`. None if every subject has one timeline."""
+    def __init__(self, rows: pl.DataFrame, zones: HospitalZones) -> None:
+        self._rows, self._zones = rows, zones
+        self._table: pl.DataFrame | None = None
+        """`subject_id`, `DATE_FLAG_COLUMN` and `timeline_id`. None if no row is dated."""
+        if DATE_FLAG_COLUMN in rows and rows[DATE_FLAG_COLUMN].any():
+            table = rows.select("subject_id", _IS_DATE).unique(maintain_order=True)
+            self._table = table.with_columns(timeline_id=pl.int_range(pl.len()))
+        self._version_rows: list[pl.DataFrame] = []
+        """`ROW_KEY` and `timeline_id` of each row that sees an earlier version."""
+        low_ids = rows["subject_id"].filter(rows["subject_id"] < _MINIMUM_ID + 2**40)
+        self._next_id = max(low_ids, default=_MINIMUM_ID) + 1
 
-    @classmethod
-    def from_rows(cls, rows: pl.DataFrame, zones: HospitalZones) -> "Timelines":
-        if DATE_FLAG_COLUMN not in rows or not rows[DATE_FLAG_COLUMN].any():
-            return cls(zones, None)
-        table = rows.select("subject_id", _IS_DATE).unique(maintain_order=True)
-        return cls(zones, table.with_columns(timeline_id=pl.int_range(pl.len())))
+    @property
+    def has_copies(self) -> bool:
+        return self._table is not None or bool(self._version_rows)
 
     def assign_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Repeat `events` for each timeline of their subject, with its ID as `subject_id`."""
-        if self.table is None:
+        if self._table is not None:
+            time = pl.when(_IS_DATE).then("early_time").otherwise("time")
+            events = events.join(self._table, "subject_id").with_columns(subject_id="timeline_id", time=time)
+            events = events.drop("timeline_id")
+        if not events["superseded_time"].count():
             return events
-        time = pl.when(_IS_DATE).then("early_time").otherwise("time")
-        return events.join(self.table, "subject_id").with_columns(subject_id="timeline_id", time=time)
+        return pl.concat([events.filter(_END_TIME.is_null()), self._copy_versions(events)])
 
     def assign_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
-        """Return `ROW_KEY` with the timeline's ID, and with the time of the features."""
-        if self.table is None:
+        """Return `ROW_KEY` with the timeline's ID and the time of the features, after the last events."""
+        rows = self._assign_zone_timelines(rows)
+        if not self._version_rows:
+            return rows
+        rows = rows.join(pl.concat(self._version_rows), ROW_KEY, "left", maintain_order="left")
+        return rows.select(subject_id=pl.coalesce("timeline_id", "subject_id"), prediction_time=_TIME)
+
+    def _assign_zone_timelines(self, rows: pl.DataFrame) -> pl.DataFrame:
+        if self._table is None:
             return rows.select(ROW_KEY)
-        times = compute_feature_times(rows, self.zones)
-        rows = rows.join(self.table, ["subject_id", DATE_FLAG_COLUMN], maintain_order="left")
+        times = compute_feature_times(rows, self._zones)
+        rows = rows.join(self._table, ["subject_id", DATE_FLAG_COLUMN], maintain_order="left")
         return rows.select(subject_id="timeline_id", prediction_time=times)
+
+    @functools.cached_property
+    def _sorted_rows(self) -> pl.DataFrame:
+        return self._assign_zone_timelines(self._rows).sort(ROW_KEY).remove(IS_REPEATED_ROW)
+
+    def _copy_versions(self, events: pl.DataFrame) -> pl.DataFrame:
+        """Return a timeline for each span with rows in which a subject has the same earlier versions."""
+        versions, key = events.filter(pl.col("time") < _END_TIME), ["subject_id", "span_start"]
+        changes = pl.concat(
+            versions.select("subject_id", span_start=name, change=change)
+            for name, change in (("time", 1), ("superseded_time", -1))
+        )
+        spans = changes.group_by(key).sum().sort(key).with_columns(version_count=pl.col("change").cum_sum())
+        rows = (
+            self._sorted_rows.filter(pl.col("subject_id").is_in(spans["subject_id"].unique().implode()))
+            .join_asof(spans, left_on=_TIME, right_on="span_start", by="subject_id", check_sortedness=False)
+            .filter(pl.col("version_count") > 0)
+        )
+        timelines = rows.group_by(key, maintain_order=True).agg(last_time=_TIME.max())
+        timelines = timelines.with_columns(timeline_id=pl.int_range(pl.len()) + self._next_id)
+        self._next_id += timelines.height
+        self._version_rows.append(rows.join(timelines, key).select(*ROW_KEY, "timeline_id"))
+        last_time = pl.col("last_time")
+        is_visible = ((pl.col("time") <= last_time) & (last_time < _END_TIME)).fill_null(True)
+        copies = events.lazy().join(timelines.lazy(), "subject_id").filter(is_visible)
+        return copies.with_columns(subject_id="timeline_id").select(events.columns).collect()

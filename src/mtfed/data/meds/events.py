@@ -4,7 +4,7 @@ import io
 import json
 import os
 import tempfile
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from mtfed.data.rules.zones import compute_offsets
 from mtfed.data.sources.csv.table import normalize_column_name
 from mtfed.data.sources.roles import KNOWN_TIME, STATUS, propose_role
 from mtfed.data.store.facts import DATE, INSTANT, TIME_TYPE, is_birth, select_period_end
+from mtfed.data.store.versions import VERSIONS_COLUMN, VERSIONS_TYPE
 from mtfed.protocol.errors import DataError
 from mtfed.storage.files import translate_write_errors
 
@@ -27,8 +28,11 @@ FRAME_ROW_COUNT = 500_000
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
 _KEY_COLUMNS = ("subject_id", "time", "code")
 _MEDS_COLUMNS = ("unit", "text_value")
-_FACT_COLUMNS = tuple(name for name in STORED_SCHEMA if name not in (*_KEY_COLUMNS, *VALUE_COLUMNS))
-_TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
+_FACT_TYPES = {
+    **{name: kind for name, kind in STORED_SCHEMA.items() if name not in (*_KEY_COLUMNS, *VALUE_COLUMNS)},
+    VERSIONS_COLUMN: VERSIONS_TYPE,
+}
+TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
 """Databases write `infinity` as the largest integer, which no library can print or convert to a zone."""
 
 
@@ -61,7 +65,7 @@ class TimeZoneCheck:
         if times.dtype != pl.Date:
             has_zone = file.get_zone(times.name) is not None
             self.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
-        return (times if times.dtype == pl.Datetime("ns") else times.clip(*_TIME_RANGE)).cast(TIME_TYPE)
+        return (times if times.dtype == pl.Datetime("ns") else times.clip(*TIME_RANGE)).cast(TIME_TYPE)
 
 
 class _DatasetMetadata(msgspec.Struct):
@@ -88,23 +92,9 @@ def iterate_file_events(
 ) -> Iterator[pl.DataFrame]:
     """Yield those columns of `STORED_SCHEMA` that `file` has, or that its other columns and types imply."""
     value_columns = _list_value_columns(file)
-    # Another tool's column may have the name of a fact, such as `batch`, with another meaning.
-    fact_columns = _FACT_COLUMNS if "time_kind" in file.column_types else _MEDS_COLUMNS
-    roles = {
-        name: propose_role(normalize_column_name(name), {"code"})
-        for name in file.column_types.keys() - {*fact_columns, *modifier_columns, *ignored_columns}
-    }
-    status_columns = sorted(
-        name
-        for name, role in roles.items()
-        if role == STATUS and not pa.types.is_nested(file.column_types[name])
-    )
-    time_columns = [
-        name
-        for name, role in roles.items()
-        if KNOWN_TIME in (name, role) and _is_instant_type(file.column_types[name])
-    ]
-    optional_columns = [*value_columns, *fact_columns, *modifier_columns, *status_columns, *time_columns]
+    fact_columns = _list_fact_columns(file.column_types)
+    foreign = ForeignColumns(file.column_types, modifier_columns, ignored_columns)
+    optional_columns = [*value_columns, *fact_columns, *foreign.names]
     for batch in file.iterate_batches(_KEY_COLUMNS, list(dict.fromkeys(optional_columns))):
         values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
         with translate_errors(file.path):
@@ -112,15 +102,10 @@ def iterate_file_events(
                 "subject_id",
                 zone_check.convert_times(file, batch["time"]),
                 pl.col("code").cast(pl.String),
-                *(pl.col(name).cast(STORED_SCHEMA[name]) for name in fact_columns if name in batch),
+                *(pl.col(name).cast(_FACT_TYPES[name]) for name in fact_columns if name in batch),
                 numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
             )
-            for fact, columns in (("modifier", modifier_columns), ("status", status_columns)):
-                if names := [name for name in columns if name in batch]:
-                    parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
-                    events = _fill_columns(events, **{fact: pl.lit(batch.select(parts).to_series())})
-            if time_columns:
-                events = _add_known_times(events, file, zone_check, batch.select(time_columns))
+            events = foreign.add_facts(events, batch, lambda times: zone_check.convert_times(file, times))
             if batch["time"].dtype == pl.Date:
                 time, kind = pl.col("time"), pl.when(pl.col("time").is_not_null()).then(pl.lit(DATE))
                 events = _fill_columns(events, local_time=time, time_kind=kind).with_columns(
@@ -133,19 +118,57 @@ def iterate_file_events(
         yield events.drop_nulls(["subject_id", "code"])
 
 
+def _list_fact_columns(column_types: Mapping[str, pa.DataType]) -> tuple[str, ...]:
+    """Another tool's column may have the name of a fact, such as `batch`, with another meaning."""
+    return tuple(_FACT_TYPES) if "time_kind" in column_types else _MEDS_COLUMNS
+
+
 def _is_instant_type(data_type: pa.DataType) -> bool:
     return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
 
 
-def _add_known_times(
-    events: pl.DataFrame, file: ParquetReader, zone_check: TimeZoneCheck, times: pl.DataFrame
-) -> pl.DataFrame:
-    """Add the latest of another tool's result `times`, such as `storetime`. Among them, a DATE is 00:00."""
-    latest = pl.select(
-        pl.max_horizontal(zone_check.convert_times(file, column) for column in times)
-    ).to_series()
-    kind = DATE if all(column.dtype == pl.Date for column in times) else INSTANT
-    return _fill_columns(events, known_time=pl.lit(latest), known_time_kind=pl.lit(kind))
+class ForeignColumns:
+    """Another tool's columns that hold a result time, such as `storetime`, a status or a code modifier."""
+
+    def __init__(
+        self,
+        column_types: Mapping[str, pa.DataType],
+        modifier_columns: Sequence[str],
+        ignored_columns: Collection[str],
+    ) -> None:
+        other_names = {*_list_fact_columns(column_types), *modifier_columns, *ignored_columns}
+        roles = {
+            name: propose_role(normalize_column_name(name), {"code"})
+            for name in sorted(column_types.keys() - other_names)
+        }
+        self._modifier_names = [name for name in modifier_columns if name in column_types]
+        self._status_names = [
+            name
+            for name, role in roles.items()
+            if role == STATUS and not pa.types.is_nested(column_types[name])
+        ]
+        self._time_names = [
+            name
+            for name, role in roles.items()
+            if KNOWN_TIME in (name, role) and _is_instant_type(column_types[name])
+        ]
+        self.names = [*self._modifier_names, *self._status_names, *self._time_names]
+
+    def add_facts(
+        self, events: pl.DataFrame, rows: pl.DataFrame, convert_times: Callable[[pl.Series], pl.Series]
+    ) -> pl.DataFrame:
+        """Fill the facts of `events` from their `rows` in the file. Among result times, a DATE is 00:00."""
+        for fact, names in (("modifier", self._modifier_names), ("status", self._status_names)):
+            if names:
+                parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
+                events = _fill_columns(
+                    events, **{fact: pl.lit(rows.select(parts.replace("", None)).to_series())}
+                )
+        if times := [rows[name] for name in self._time_names]:
+            latest = pl.select(pl.max_horizontal(map(convert_times, times))).to_series()
+            kind = DATE if all(column.dtype == pl.Date for column in times) else INSTANT
+            events = _fill_columns(events, known_time=pl.lit(latest), known_time_kind=pl.lit(kind))
+        return events
 
 
 def _fill_columns(events: pl.DataFrame, **values: pl.Expr) -> pl.DataFrame:

@@ -13,6 +13,7 @@ from mtfed.data.rules.result_words import Words
 from mtfed.data.rules.results import convert_values, read_results
 from mtfed.data.store.facts import EVENT_FACTS, TIME_TYPE, add_missing_columns
 from mtfed.data.store.statuses import list_excluded_statuses
+from mtfed.data.store.versions import expand_versions
 from mtfed.protocol.definition import FeatureSpec
 
 STORED_SCHEMA = pl.Schema(
@@ -64,16 +65,20 @@ def normalize_events(
     return annotate_events(events, rules, rows).filter(pl.col("defect").is_null()).select(NORMALIZED_COLUMNS)
 
 
-def annotate_events(events: pl.DataFrame, rules: ReadRules, rows: pl.DataFrame | None = None) -> pl.DataFrame:
+def annotate_events(
+    events: pl.DataFrame, rules: ReadRules, rows: pl.DataFrame | None = None, *, keeps_versions: bool = False
+) -> pl.DataFrame:
     """Like `normalize_events`, with the events that have a `defect`, and with columns for the inspection.
 
     `rejected_value` is a value outside of the schema's range. `is_assumed` marks a 00:00 that is a time of
-    day only by default, `is_delayed` one that is read as a date, and `is_date` every date.
+    day only by default, `is_delayed` one that is read as a date, and `is_date` every date. With
+    `keeps_versions`, each earlier version of a corrected result is a row, which has a `superseded_time`.
     """
     codes = rules.codes
     codes.limit_size()
-    events = remove_excluded_rows(add_missing_columns(events, STORED_SCHEMA), rules.rules)
-    events = events.select(*STORED_SCHEMA, suffix=pl.lit(None, pl.String))
+    events = expand_versions(add_missing_columns(events, STORED_SCHEMA), rules.rules)
+    events = remove_excluded_rows(events, rules.rules)
+    events = events.select(*STORED_SCHEMA, "superseded_time", suffix=pl.lit(None, pl.String))
     if events["modifier"].count():
         events = events.with_columns(modifier=normalize_modifier(pl.col("modifier")))
     events = read_results(events, codes)
@@ -87,13 +92,15 @@ def annotate_events(events: pl.DataFrame, rules: ReadRules, rows: pl.DataFrame |
         codes.get("mapped_unit").alias("unit"),
         codes.get("code_index"),
         "key_index",
+        "superseded_time",
         codes.get("static_source"),
         defect=pl.when(is_empty).then(pl.lit(NO_RESULT)).otherwise(times["defect"]),
         stored_time="time",
         local_code="code",
         ignored_modifier=pl.when(codes.get("ignores_modifier")).then("modifier"),
     )
-    return annotated.drop_nulls("code")
+    annotated = annotated.drop_nulls("code")
+    return annotated if keeps_versions else annotated.filter(pl.col("superseded_time").is_null())
 
 
 def normalize_modifier(modifier: pl.Expr) -> pl.Expr:

@@ -1,6 +1,7 @@
 """Turning a table with one row per result, or one column per code, into the same text fields."""
 
 import re
+from collections.abc import Sequence
 
 import polars as pl
 
@@ -35,8 +36,8 @@ class EventLayout:
         self.code_indexes = others if self.is_wide else []
         self.used_indexes += self.code_indexes
         self.start_indexes = table.find_columns(roles.AT_START)
-        self.known_times = self._pair_time_columns(roles.KNOWN_TIME)
-        self.end_times = self._pair_time_columns(roles.END_TIME)
+        self.known_times = self.pair_time_columns(table.find_columns(roles.KNOWN_TIME))
+        self.end_times = self.pair_time_columns(table.find_columns(roles.END_TIME))
         """By the name of a column, its cells."""
 
     @property
@@ -92,10 +93,10 @@ class EventLayout:
     def _select_role(self, role: str) -> pl.Expr:
         return select_cell(self._table.find_column(role))
 
-    def _pair_time_columns(self, role: str) -> dict[str, pl.Expr]:
+    def pair_time_columns(self, column_indexes: Sequence[int]) -> dict[str, pl.Expr]:
         """A column such as `result_date` completes `result_time`."""
         stems: dict[str, list[int]] = {}
-        for index in self._table.find_columns(role):
+        for index in column_indexes:
             stems.setdefault(
                 _TIME_SUFFIX.sub("", normalize_column_name(self._table.header[index])), []
             ).append(index)

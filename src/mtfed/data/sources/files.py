@@ -9,7 +9,7 @@ from blake3 import blake3
 
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.rules.records import DataRules
-from mtfed.data.sources.cells import ValueParser
+from mtfed.data.sources.cells import ValueParser, record_remark
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import OffsetCheck, TimeParser
 from mtfed.data.sources.truncation import TruncationCheck
@@ -30,7 +30,7 @@ class SourceContext:
     scratch_directory: Path
     report_progress: ProgressCallback
     offsets: OffsetCheck = field(default_factory=OffsetCheck)
-    files: list["SourceFile"] = field(default_factory=list)
+    files: list["ImportedFile"] = field(default_factory=list)
     """In the order of their `source_index`."""
     label_columns: set[str] = field(default_factory=set)
     """The names of the columns that hold the labels of the files that have been read."""
@@ -38,20 +38,13 @@ class SourceContext:
     """The `subject_id` of each `identifier`. It is set after the last file has been read."""
 
 
-class SourceFile:
-    def __init__(
-        self, context: SourceContext, table: SourceTable, value_indexes: list[int], *, task: str = ""
-    ) -> None:
-        self._context, self._table, self._task = context, table, task
-        self.index, self.path, self.header_rules = len(context.files), table.path, table.rules
+class ImportedFile:
+    """A file of any format. Its rows are staged with their `identifier` until all files have been read."""
+
+    def __init__(self, context: SourceContext, path: Path) -> None:
+        self._context, self.index, self.path = context, len(context.files), path
         context.files.append(self)
-        self.times = TimeParser(table.path, context.options, context.offsets)
-        self.values = ValueParser(table, value_indexes, context.options.number_format)
-        self.truncation = TruncationCheck(table)
-        roles = table.rules.proposed | table.rules.stated
-        self.summary = FileSummary(
-            table.path, column_roles={name: role for name, role in roles.items() if role}
-        )
+        self.summary = FileSummary(path)
         self.identifiers = _IDENTIFIER_SCHEMA.to_frame()
         self._paths: list[Path] = []
 
@@ -65,6 +58,58 @@ class SourceFile:
             self._context.scratch_directory / f"source_{self.index}_{len(self._paths)}.parquet"
         )
         write_scratch_file(self._paths[-1], frame.drop("subject_id"))
+
+    def iterate_frames(self) -> Iterator[pl.DataFrame]:
+        """Yield the staged frames with their final `subject_id`, and without the erased subjects."""
+        subject_ids = self._context.subject_ids
+        for path in self._paths:
+            frame = pl.read_parquet(path.read_bytes())
+            used = subject_ids.join(frame.select(pl.col("identifier").unique()), "identifier", "semi")
+            yield frame.join(used, "identifier", maintain_order="left")
+
+    def skip_erased_subjects(self) -> None:
+        """Count the rows of the subjects that have no final `subject_id`."""
+        erased = self.identifiers.join(self._context.subject_ids, "identifier", "anti")
+        for path in self._paths if erased.height else ():
+            rows = pl.read_parquet(path.read_bytes(), columns=["identifier", "line"])
+            rows = rows.join(erased, "identifier", "semi").with_columns(example=pl.lit(""))
+            record_remark(self.summary, "skipped: the patient was erased", rows, "example")
+            self.summary.imported_row_count -= rows.height
+
+    def check_corrections(self, corrections: pl.DataFrame) -> None:
+        """Each row of `corrections` changes the `stored_number`. Raise `DataError` if one is suspect."""
+
+    def create_record(self) -> SourceRecord:
+        if not self.path.is_file():  # A pipe can be read only once.
+            return SourceRecord(path=format_path(self.path))
+        return SourceRecord(
+            path=format_path(self.path),
+            digest=_hash_file(self.path),
+            options_digest=hash_bytes(encode(self._list_choices())),
+            modification_time_ns=self.path.stat().st_mtime_ns,
+        )
+
+    def _list_choices(self) -> list[object]:
+        """List what, beside the file's content, decides its rows."""
+        return []
+
+
+class SourceFile(ImportedFile):
+    """A table whose columns have roles."""
+
+    def __init__(
+        self, context: SourceContext, table: SourceTable, value_indexes: list[int], *, task: str = ""
+    ) -> None:
+        super().__init__(context, table.path)
+        self._table, self._task, self.header_rules = table, task, table.rules
+        self.times = TimeParser(table.path, context.options, context.offsets)
+        self.values = ValueParser(table, value_indexes, context.options.number_format)
+        self.truncation = TruncationCheck(table)
+        roles = table.rules.proposed | table.rules.stated
+        self.summary.column_roles = {name: role for name, role in roles.items() if role}
+
+    def stage_frame(self, frame: pl.DataFrame) -> None:
+        super().stage_frame(frame)
         if progress := self._table.measure_progress():
             self._context.report_progress(f"Reading {self.path.name}", *progress)
 
@@ -72,26 +117,17 @@ class SourceFile:
         self.summary.empty_row_count = self._table.empty_row_count
         self.truncation.check_last_row()
 
-    def iterate_frames(self) -> Iterator[pl.DataFrame]:
-        """Yield the staged frames with their final `subject_id`."""
-        subject_ids = self._context.subject_ids
-        for path in self._paths:
-            frame = pl.read_parquet(path.read_bytes())
-            used = subject_ids.join(frame.select(pl.col("identifier").unique()), "identifier", "semi")
-            yield frame.join(used, "identifier", "left", maintain_order="left")
+    def check_corrections(self, corrections: pl.DataFrame) -> None:
+        self.truncation.check_corrections(corrections)
 
-    def create_record(self) -> SourceRecord:
-        if not self.path.is_file():  # A pipe can be read only once.
-            return SourceRecord(path=format_path(self.path))
+    def _list_choices(self) -> list[object]:
         options = self._context.options
         choices = [options.date_order, options.number_format, options.time_unit, options.has_literal_quotes]
-        task = [self._task, options.prediction_date] if self._task else []
-        return SourceRecord(
-            path=format_path(self.path),
-            digest=_hash_file(self.path),
-            options_digest=hash_bytes(encode([self._table.column_names, choices, task])),
-            modification_time_ns=self.path.stat().st_mtime_ns,
-        )
+        return [
+            self._table.column_names,
+            choices,
+            [self._task, options.prediction_date] if self._task else [],
+        ]
 
 
 def format_path(path: Path) -> str:

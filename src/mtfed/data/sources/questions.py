@@ -5,6 +5,7 @@ A question is an error that names the options that answer it. The import then st
 
 import re
 from collections.abc import Collection
+from datetime import timedelta
 from typing import NamedTuple
 
 import polars as pl
@@ -15,7 +16,13 @@ from mtfed.data.sources.cells import drop_missing, is_missing, parse_result
 from mtfed.data.sources.csv.table import normalize_column_name
 from mtfed.data.sources.event_layouts import FALSE_CELLS, EventLayout, select_cell
 from mtfed.data.sources.tables import SourceTable
-from mtfed.data.sources.time_columns import TimeParser, has_date, select_instant, select_local_time
+from mtfed.data.sources.time_columns import (
+    TimeParser,
+    has_date,
+    is_clock_time,
+    select_instant,
+    select_local_time,
+)
 from mtfed.data.store.facts import INSTANT, OFFSET, is_birth, select_period_end
 
 _HARMLESS_TIME_NAME = re.compile(
@@ -24,6 +31,9 @@ _HARMLESS_TIME_NAME = re.compile(
     r"|schedul|planned|expected|due(?:date|time)|expir(?:y|ation|es)|计划|(?<!val)id$"
 )
 """The time of an export or of a plan says nothing about when a row is known."""
+_DURATION_NAME = re.compile("(?i)duration|elapsed|时长")
+_MAXIMUM_CLOCK_DELAY = timedelta(hours=12)
+"""A time of day that is further after midnight is taken as an earlier one of the row's own day."""
 _BIRTH_NAME = re.compile(r"birth|^dob$|出生")
 _TIME_NAME = re.compile("date|time|dt|日期|时间")
 _SERIAL_NAME = re.compile(r"(?:id|seq|seqnum|sequence|code|line)$")
@@ -128,15 +138,37 @@ class ColumnQuestions:
         ]
         columns = {column.name: column for column in frame.get_columns()}
         rows = frame.select("line", *(f"^{prefix}_(?:0|1|offset|kind)$" for prefix in time_prefixes))
-        has_dates = (
-            frame.select(has_date(select_cell(index)).any() for index in indexes).row(0) if indexes else ()
+        has_dates, has_clocks = (
+            frame.select(matches(select_cell(index)).any() for index in indexes).row(0) if indexes else ()
+            for matches in (has_date, is_clock_time)
         )
-        for index, may_be_time in zip(indexes, has_dates, strict=True):
+        for index, may_be_time, has_clock in zip(indexes, has_dates, has_clocks, strict=True):
             if any(index not in entry for entry in self._questions):
                 cells = rows.hstack([columns[str(index)]])
+                if has_clock and not self._has_offsets:
+                    self._check_later_times(
+                        self._complete_clock_times(frame, index, indexes), index, time_prefixes
+                    )
                 if may_be_time or self._has_offsets:
                     self._check_later_times(cells, index, time_prefixes)
                 (self._check_wide_column if layout.is_wide else self._check_status)(cells, index)
+
+    def _complete_clock_times(self, frame: pl.DataFrame, index: int, indexes: list[int]) -> pl.DataFrame:
+        """Give each time of day the date of its own date column, or else that of its next occurrence."""
+        cell, name = select_cell(index), self._table.header[index]
+        frame = frame.filter(
+            is_clock_time(cell), pl.col("time_kind") == INSTANT, not _DURATION_NAME.search(name)
+        )
+        frame = frame.with_columns(self._layout.pair_time_columns(indexes).get(name, cell).alias(str(index)))
+        frame = self._times.parse_later_column(
+            frame, "next", pl.when(is_clock_time(cell)).then(cell).otherwise(pl.lit("")), name=name, advice=""
+        )
+        next_time = select_local_time("next", 0)
+        is_next = (next_time - select_local_time("time", 0) <= _MAXIMUM_CLOCK_DELAY) | (
+            next_time.dt.date() == select_local_time("time", 0).dt.date()
+        )
+        dated = pl.when(is_next).then(next_time.dt.to_string("%Y-%m-%d ") + cell).otherwise(cell)
+        return frame.with_columns(dated.alias(str(index)))
 
     def _check_status(self, frame: pl.DataFrame, index: int) -> None:
         key, cell = self._get_key(index), select_cell(index)

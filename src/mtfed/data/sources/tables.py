@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
@@ -31,7 +32,7 @@ _PADDING = "\0\ufeff\u200b" + "".join(filter(str.isspace, map(chr, range(0x3001)
 """Fixed-width exports pad with NUL, and concatenated files have a byte-order mark inside."""
 
 
-class SourceTable:
+class SourceTable(ABC):
     def __init__(self, path: Path, header: Sequence[str], roles: ColumnRoles) -> None:
         self.path, self.header = path, [name.strip() for name in header]
         self.rules = roles.resolve_header(header)
@@ -54,12 +55,13 @@ class SourceTable:
         """Decide whether the cells of a column are as a person or a program spelled them."""
         return True
 
+    @abstractmethod
     def iterate_frames(self, indexes: Sequence[int], other_indexes: Sequence[int]) -> Iterator[pl.DataFrame]:
         """Yield `line` and the stripped cells, named by index. A row needs a cell at one of `indexes`."""
-        raise NotImplementedError
 
+    @abstractmethod
     def measure_progress(self) -> tuple[int, int] | None:
-        raise NotImplementedError
+        """Return how much has been read, and the total, if that is known."""
 
     def _remove_empty_rows(self, frame: pl.DataFrame, indexes: Sequence[int]) -> pl.DataFrame:
         frame = frame.with_columns(pl.exclude("line").str.strip_chars(_PADDING))

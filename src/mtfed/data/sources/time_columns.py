@@ -58,6 +58,10 @@ def has_date(text: pl.Expr) -> pl.Expr:
     return text.str.contains(_DATE_PATTERN)
 
 
+def is_clock_time(text: pl.Expr) -> pl.Expr:
+    return text.str.contains(_CLOCK_PATTERN)
+
+
 def is_date_name(name: str) -> bool:
     return bool(_DATE_NAME.fullmatch(normalize_column_name(name)))
 
@@ -110,7 +114,7 @@ class TimeParser:
         self, frame: pl.DataFrame, prefix: str, cell: pl.Expr, *, name: str, advice: str
     ) -> pl.DataFrame:
         """Parse `cell` as `prefix`. A time of day without a date is the next from the row's `time`."""
-        is_clock = cell.str.contains(_CLOCK_PATTERN)
+        is_clock = is_clock_time(cell)
         frame = frame.with_columns(pl.when(is_clock).then(pl.lit("")).otherwise(cell).alias(prefix))
         frame = self.parse_column(frame, prefix, name=name, advice=advice)
         if not frame.select(is_clock.any()).item():

@@ -128,6 +128,7 @@ class BatchWriter:
         *,
         has_offsets: bool | None = None,
         is_initial: bool = False,
+        last_event_time: datetime | None = None,
         label_columns: Mapping[str, Sequence[str]] = {},
     ) -> None:
         record = batches.BatchRecord(
@@ -136,6 +137,7 @@ class BatchWriter:
             sources=tuple(sources),
             has_offsets=has_offsets,
             is_initial=is_initial,
+            last_event_time=last_event_time,
             label_columns={task: tuple(names) for task, names in label_columns.items()},
         )
         self.update.write_file(f"{self._name}/{batches.RECORD_FILE}", format_json(record))

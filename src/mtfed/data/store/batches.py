@@ -53,6 +53,8 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     """By task, the names of the columns that have held its labels, in this batch or an earlier one."""
     is_initial: bool = False
     """Whether the import created the directory."""
+    last_event_time: datetime | None = None
+    """The latest local time among the events of its files. It shows when they were exported."""
     has_offsets: bool | None = None
     """Whether the times of day state UTC offsets. It is None if the batch has none."""
 

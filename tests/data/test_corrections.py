@@ -1,0 +1,154 @@
+"""A correction changes a result from the time at which it is known, in whichever order exports arrive."""
+
+import os
+from datetime import datetime
+
+import polars as pl
+import pytest
+
+from mtfed.data.dataset import load_unlabelled_dataset
+from mtfed.data.features import LAST, LOG_COUNT
+from mtfed.data.importing.erasure import erase_subjects
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.importing.undo import undo_batch
+from mtfed.data.meds.reader import MedsReader
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
+from tests.data.samples import NOW, create_events, read_events, subtract_hours, write_meds
+
+pytestmark = pytest.mark.filterwarnings("ignore::mtfed.protocol.errors.DataWarning")
+
+HEADER = "subject_id,time,code,numeric_value"
+VERSION_HEADER = f"{HEADER},result_time,status,result_id"
+HOURS = (8, 10, 12, 14, 16)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "meds"
+
+
+@pytest.fixture
+def import_files(tmp_path, directory):
+    def run_import(*files, header=HEADER, modification_time=None, task=None, **options):
+        paths = [tmp_path / f"export_{index}.csv" for index in range(len(files))]
+        for path, lines in zip(paths, files, strict=True):
+            path.write_text("\n".join([header, *lines, ""]))
+            if modification_time:
+                os.utime(path, (modification_time, modification_time))
+        labels = [LabelSource(path, task) for path in paths if task]
+        options = ImportOptions(is_append=True, **options)
+        return import_csv([] if task else paths, directory, labels=labels, options=options)
+
+    return run_import
+
+
+def format_version(value, hour, status="final", result_id=""):
+    return f"1,2024-01-01 07:30,K,{value},2024-01-01 {hour}:00,{status},{result_id}"
+
+
+def read_history(directory):
+    """Return the only value of K at each of `HOURS`, or None. Subject 2 has no correction."""
+    rows = [(subject, datetime(2024, 1, 1, hour)) for subject in (1, 2) for hour in HOURS]
+    index_path = directory.with_name("index.parquet")
+    pl.DataFrame(rows, ["subject_id", "prediction_time"], orient="row").write_parquet(index_path)
+    features = [FeatureSpec(code="K", mean=4, std=1)]
+    channels = load_unlabelled_dataset(directory, features=features, index_path=index_path).features[:][:, 0]
+    assert channels[len(HOURS) :, LAST].tolist() == [1] * len(HOURS)
+    assert channels[:, LOG_COUNT].max() == channels[-1, LOG_COUNT]
+    return [4 + row[LAST] if row[LOG_COUNT] else None for row in channels[: len(HOURS)]]
+
+
+OTHER_SUBJECT = "2,2024-01-01 07:00,K,5,2024-01-01 07:30,final,"
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0), (0, 2, 1), (1, 2, 0, 0)])
+def test_each_prediction_time_has_the_version_that_was_known_then(import_files, directory, order):
+    versions = [format_version(7, 9, "preliminary"), format_version(3, 11), format_version(2, 15, "amended")]
+    for count, index in enumerate(order):
+        import_files([versions[index], *[OTHER_SUBJECT] * (count + 1)], header=VERSION_HEADER)
+    assert read_history(directory) == [None, 7, 3, 3, 2]
+    assert pl.read_parquet(directory / "data").filter(subject_id=1)["numeric_value"].to_list() == [2]
+
+
+def test_a_result_counts_until_its_retraction_is_known(import_files, directory):
+    import_files([format_version(7, 9), OTHER_SUBJECT], header=VERSION_HEADER)
+    import_files([format_version(7, 13, "entered-in-error")], header=VERSION_HEADER)
+    assert read_history(directory) == [None, 7, 7, None, None]
+    import_files([format_version(6, 15, "corrected")], header=VERSION_HEADER)
+    assert read_history(directory) == [None, 7, 7, None, 6]
+    undo_batch(directory)
+    undo_batch(directory)
+    assert read_history(directory) == [None, 7, 7, 7, 7]
+
+
+def test_the_files_of_one_import_give_the_same_versions(import_files, directory):
+    first = [format_version(7, 9, result_id="A"), OTHER_SUBJECT]
+    second = [format_version(3, 11, result_id="A"), format_version(3, 15, "cancelled", "A")]
+    import_files(first, second, header=VERSION_HEADER)
+    assert read_history(directory) == [None, 7, 3, 3, None]
+    erase_subjects(directory, ["1"])
+    assert pl.read_parquet(directory / "data")["previous_versions"].count() == 0
+
+
+def test_a_further_result_time_column_postpones_a_stored_result(import_files, directory):
+    import_files([format_version(7, 9), OTHER_SUBJECT], header=VERSION_HEADER)
+    import_files([format_version(7, 9) + ",2024-01-01 13:00"], header=f"{VERSION_HEADER},verified_at")
+    assert read_history(directory) == [None, None, None, 7, 7]
+
+
+@pytest.mark.parametrize("value", [4, 5])
+def test_an_append_keeps_the_result_time_and_the_modifier_of_another_tools_row(
+    import_files, directory, value
+):
+    events = create_events([(1, subtract_hours(3), "X", 4)])
+    write_meds(directory, events.with_columns(storetime=pl.lit(NOW), site=pl.lit("Urine")))
+    (directory / "metadata").mkdir()
+    (directory / "metadata/dataset.json").write_text('{"code_modifier_columns": ["site"]}')
+    import_files([f"1,{subtract_hours(3)},X,{value},mg/dL"], header=f"{HEADER},unit")
+    assert read_events(directory).select("time", "code", "numeric_value").rows() == [(NOW, "X//Urine", value)]
+
+
+def read_values(directory):
+    return read_events(directory).sort("time")["numeric_value"].to_list()
+
+
+@pytest.mark.parametrize("modification_time", [1e9, None], ids=["older_file", "copied_file"])
+def test_a_missed_export_adds_its_rows_and_undoes_no_newer_correction(
+    import_files, directory, modification_time
+):
+    import_files(["1,2024-01-01 08:00,K,1", "1,2024-01-01 09:00,K,2"], modification_time=0.9e9)
+    import_files(["1,2024-01-02 08:00,K,30", "1,2024-01-03 08:00,K,5"])
+    missed = ["1,2024-01-01 09:00,K,20", "1,2024-01-02 08:00,K,3", "1,2024-01-02 09:00,K,4"]
+    with pytest.raises(DataError, match=r"line 3 changes a result of import 2, but .* --export-order older"):
+        import_files(missed, modification_time=modification_time)
+    import_files(missed, modification_time=modification_time, export_order="older")
+    assert read_values(directory) == [1, 20, 30, 4, 5]
+    import_files(missed, modification_time=modification_time, export_order="newer")
+    assert read_values(directory) == [1, 20, 3, 4, 5]
+
+
+def test_a_missed_export_restores_no_retracted_result(import_files, directory):
+    header = f"{HEADER},status"
+    import_files(["1,2024-01-01 08:00,K,9,cancelled", "1,2024-01-03 08:00,K,5,final"], header=header)
+    missed = ["1,2024-01-01 08:00,K,9,final", "1,2024-01-02 08:00,K,4,final"]
+    import_files(missed, header=header, export_order="older")
+    assert read_values(directory) == [4, 5]
+
+
+def test_a_file_of_corrections_needs_no_option(import_files, directory):
+    import_files(["1,2024-01-01 08:00,K,40", "1,2024-01-03 08:00,K,5"])
+    import_files(["1,2024-01-01 08:00,K,3"])
+    assert read_values(directory) == [3, 5]
+
+
+def test_a_missed_export_changes_no_label_of_a_newer_one(import_files, directory):
+    options = {"header": "subject_id,prediction_time,label", "task": "death"}
+    import_files(["1,,AGE,60", "2,,AGE,70"])
+    import_files(["1,2024-01-01 08:00,1"], **options)
+    missed = ["1,2024-01-01 08:00,0", "2,2024-01-01 08:00,0"]
+    with pytest.raises(DataError, match="its modification time is earlier"):
+        import_files(missed, modification_time=1e9, **options)
+    import_files(missed, modification_time=1e9, export_order="older", **options)
+    assert MedsReader(directory).read_labels("death", "binary")["label"].to_list() == [1, 0]
