@@ -136,7 +136,7 @@ async def test_audit_of_a_range_starts_from_the_nearest_snapshot(backup):
             "fresh with 3 updates and a quorum of 4",
         ),
         (lambda manifest: change_head(manifest, "sepsis", withheld_sites=()), "does not list exactly"),
-        (lambda manifest: change_head(manifest, "mortality", is_converged=True), "contradicts the step"),
+        (lambda manifest: change_head(manifest, "mortality", is_converged=True), "converged in phase"),
         (mark_changed_head_stale, "stale head mortality differs from its parent"),
         (lambda manifest: change_update(manifest, weight=0.9), "listed updates give another updates"),
         (misstate_summary, "misstates its update"),

@@ -543,9 +543,9 @@ def test_random_outages_and_commands_keep_the_audits_invariants_and_end_converge
             1, site_ids=sorted(federation.plan_round().members.keys() - SITE_IDS[: 3 * is_down])
         )
         manifest, model, state = federation.manifest, federation.model, read_state(federation.manifest)
-        tasks = invariants.list_unchanged_tasks(manifest)
-        assert not list(invariants._check_quorums(manifest))
-        assert not list(invariants.check_unchanged_heads(federation.layout, manifest, tasks, parent, model))
+        constraints = invariants.extract_constraints(manifest)
+        assert not list(invariants.check_round_heads(manifest))
+        assert not list(invariants.check_unchanged_heads(federation.layout, constraints, parent, model))
         assert bool(model.challenger) == bool(state.incumbent)
         outcomes.add(state.cycle.outcome)
     assert "promoted" in outcomes and state.forgotten_count == federation.forgetting_count

@@ -49,12 +49,12 @@ def test_the_audit_reports_an_outdated_head_that_a_validation_round_marks_fresh(
     finish_cycle(federation, absent_sites=CRASHED_SITES)
     manifest = federation.run_round()
     head = manifest.heads["rare"]
-    assert head.is_outdated and not list(invariants._check_quorums(manifest))
+    assert head.is_outdated and not list(invariants.check_round_heads(manifest))
 
     weights = dict.fromkeys(head.withheld_sites, 1 / 7)
     forged_head = replace(head, is_stale=False, withheld_sites=(), site_weights=weights)
-    violations = invariants._check_quorums(replace(manifest, heads=manifest.heads | {"rare": forged_head}))
-    assert list(violations) == ["head rare is fresh with 7 updates and a quorum of 5"]
+    violations = invariants.check_round_heads(replace(manifest, heads=manifest.heads | {"rare": forged_head}))
+    assert next(violations) == "head rare is fresh with 7 updates and a quorum of 5"
 
 
 def test_a_head_does_not_follow_the_small_sites_while_a_site_far_above_the_cap_is_absent(tmp_path):

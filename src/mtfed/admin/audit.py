@@ -93,7 +93,7 @@ class _Audit:
             parent = result.version or parent
         self._specifications: dict[int, SpecificationReference | None] = {}
         """The reference in each intact manifest, by version."""
-        self._unchanged_tasks: dict[int, tuple[str, ...]] = {}
+        self._constraints: dict[int, invariants.HeadConstraints] = {}
         self.violations: list[str] = []
         self.skipped_versions: list[int] = []
         self.verified_keys: set[BlobKey] = set()
@@ -116,7 +116,7 @@ class _Audit:
                 await self._archive.verify_versions([result.version])
                 manifest = await self._archive.read_manifest(result.version)
                 self._specifications[result.version.version] = manifest.specification or None
-                self._unchanged_tasks[result.version.version] = invariants.list_unchanged_tasks(manifest)
+                self._constraints[result.version.version] = invariants.extract_constraints(manifest)
                 parent = self._parents[result.round_number]
                 violations += invariants.check_manifest(
                     manifest, result.version, parent, self._archive.definition_hash
@@ -145,12 +145,11 @@ class _Audit:
             parent = RebuiltVersion(base_record, await self._archive.fetch_model(base_record.version))
             rebuilt_count = 0 if self._first_parent else 1
             async for child in rebuilder.iterate_successors(parent, versions[-1].version):
-                version = child.record.version
-                tasks = self._unchanged_tasks.get(version, child.record.stale_tasks)
-                violations = list(
-                    invariants.check_unchanged_heads(layout, child.record, tasks, parent.model, child.model)
-                )
-                if version in self._specifications:
+                version, violations = child.record.version, list[str]()
+                if constraints := self._constraints.get(version):  # Otherwise the manifest is a violation.
+                    violations += invariants.check_unchanged_heads(
+                        layout, constraints, parent.model, child.model
+                    )
                     violations += invariants.check_specification(
                         version, self._specifications[version], parent.model, child.model
                     )

@@ -2,10 +2,11 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 from mtfed import codec
-from mtfed.learning.state import read_state
+from mtfed.learning.state import LearnerState, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import VerificationError
@@ -74,7 +75,7 @@ def check_manifest(
     if parent is not None:
         if record.epoch < parent.epoch:
             yield f"epoch {record.epoch} follows epoch {parent.epoch}"
-        yield from _check_migration(manifest) if manifest.is_migration else _check_quorums(manifest)
+        yield from _check_migration(manifest) if manifest.is_migration else check_round_heads(manifest)
 
 
 def _check_migration(manifest: Manifest) -> Iterator[str]:
@@ -85,7 +86,9 @@ def _check_migration(manifest: Manifest) -> Iterator[str]:
             yield f"head {task} is neither carried over nor reset by the migration"
 
 
-def _check_quorums(manifest: Manifest) -> Iterator[str]:
+def check_round_heads(manifest: Manifest) -> Iterator[str]:
+    """Require that the heads of a round's version agree with its updates, its step and its cycle's phase."""
+    state = read_state(manifest)
     if len(manifest.updates) < manifest.encoder_quorum:
         yield f"{len(manifest.updates)} updates are below the encoder quorum of {manifest.encoder_quorum}"
     for task, head in manifest.heads.items():
@@ -96,37 +99,65 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
         is_withheld = bool(head.is_below_minimum) and not is_released
         is_outdated = bool(head.is_outdated) and manifest.step_hash == codec.UNCHANGED_STEP_HASH
         # Until a cycle has ended, the updates of an outdated head can be those of a challenger.
-        is_outdated = is_outdated and (head.is_stale or bool(head.is_converged) or _has_cycle_ended(manifest))
+        is_outdated = is_outdated and (state.cycle is None or state.cycle.has_ended)
         if head.is_stale != (len(sites) < head.quorum or is_withheld or is_outdated):
-            state = "stale" if head.is_stale else "fresh"
-            yield f"head {task} is {state} with {len(sites)} updates and a quorum of {head.quorum}"
+            mark = "stale" if head.is_stale else "fresh"
+            yield f"head {task} is {mark} with {len(sites)} updates and a quorum of {head.quorum}"
         listed_sites = (set(head.site_weights), set(head.withheld_sites))
         if listed_sites != ((set(), sites) if head.is_stale else (sites, set())):
             yield f"head {task} does not list exactly the updates that contain it"
-        if (head.is_stale or head.is_converged) and head.changed_version == manifest.version:
-            yield f"head {task} is {head.state} with changed_version {head.changed_version}"
-        if head.is_converged and manifest.step_hash != codec.UNCHANGED_STEP_HASH:
-            yield f"head {task} is {head.state}, which contradicts the step {manifest.step_hash}"
+        yield from _check_phase(manifest, state, task)
 
 
-def _has_cycle_ended(manifest: Manifest) -> bool:
+def _check_phase(manifest: Manifest, state: LearnerState, task: str) -> Iterator[str]:
+    """A version without a cycle is of a release whose rounds either trained or validated."""
+    head, cycle = manifest.heads[task], state.cycle
+    has_step = manifest.step_hash != codec.UNCHANGED_STEP_HASH
+    phase = cycle.phase if cycle else "training" if has_step else "validation"
+    if head.is_stale or state.incumbent or phase == "validation":
+        may_change = must_change = False
+    elif phase == "training":
+        may_change = must_change = True
+    else:  # A promotion changes only the heads that differ, and a task's last finishing round its own.
+        is_promoted = cycle is not None and cycle.outcome == "promoted"
+        may_change, must_change = has_step and (is_promoted or state.is_finished(task)), False
+    if (head.changed_version == manifest.version) not in (may_change, must_change):
+        yield f"head {task} is {head.state} with changed_version {head.changed_version} in phase {phase}"
+    if bool(head.is_converged) != (phase == "validation" and not head.is_stale):
+        yield f"head {task} is {head.state} in phase {phase}"
+    if phase in ("start", "training", "validation") and has_step == (phase == "validation"):
+        yield f"head {task} is {head.state}, but the step {manifest.step_hash} contradicts phase {phase}"
+
+
+@dataclass(frozen=True, kw_only=True)
+class HeadConstraints:
+    """What a manifest states about the difference between its model and its parent's."""
+
+    stale_tasks: tuple[str, ...]
+    unchanged_tasks: tuple[str, ...]
+    """Their served heads must equal the parent's."""
+    starts_challenger: bool
+
+
+def extract_constraints(manifest: Manifest) -> HeadConstraints:
+    """Only `revoke --forget` removes a head."""
     cycle = read_state(manifest).cycle
-    return cycle is None or cycle.has_ended
-
-
-def list_unchanged_tasks(manifest: Manifest) -> tuple[str, ...]:
-    """Return the tasks whose head must equal the parent's. Only `revoke --forget` removes a head."""
-    return tuple(
-        task
-        for task, head in manifest.heads.items()
-        if head.changed_version != manifest.version and (head.changed_version or not manifest.is_forgetting)
+    return HeadConstraints(
+        stale_tasks=manifest.stale_tasks,
+        unchanged_tasks=tuple(
+            task
+            for task, head in manifest.heads.items()
+            if head.changed_version != manifest.version
+            and (head.changed_version or not manifest.is_forgetting)
+        ),
+        starts_challenger=cycle is not None and cycle.phase == "start",
     )
 
 
 def check_unchanged_heads(
-    layout: Layout, record: VersionRecord, tasks: Collection[str], parent: codec.Model, model: codec.Model
+    layout: Layout, constraints: HeadConstraints, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
-    """Require that the heads of `tasks` equal the parent's, and that no challenger trains a stale head."""
+    """Require that the unchanged heads equal the parent's, and that no challenger trains a stale head."""
     if model.specification != parent.specification:
         return  # A migration can only move the entries of a head, along with those of the embedding.
 
@@ -136,14 +167,20 @@ def check_unchanged_heads(
             == codec.get_training_head(layout, second, task).tobytes()
         )
 
-    for task in tasks:
+    for task in constraints.unchanged_tasks:
         if not is_equal(task, parent, model):
-            state = "stale" if task in record.stale_tasks else "unchanged"
+            state = "stale" if task in constraints.stale_tasks else "unchanged"
             yield f"{state} head {task} differs from its parent"
-    for task in record.stale_tasks:
-        if task in model.trained.heads and not any(
-            is_equal(task, model.trained, other) for other in (parent.trained, model)
-        ):
+    if (challenger := model.challenger) is None:
+        return
+    if not constraints.starts_challenger and parent.challenger is None:
+        yield "a challenger starts outside of a cycle's first round"
+    for task in constraints.stale_tasks:
+        if constraints.starts_challenger:  # It is a copy of the served model, or has no heads.
+            is_kept = not challenger.heads or is_equal(task, challenger, model)
+        else:
+            is_kept = is_equal(task, challenger, parent.trained)
+        if not is_kept:
             yield f"the challenger's stale head {task} differs from its parent"
 
 

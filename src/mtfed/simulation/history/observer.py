@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from mtfed import codec
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
+from mtfed.learning.state import read_state
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition
@@ -34,6 +35,11 @@ class RebuiltVersion:
     """Of the heads without their linear paths, which a migration reorders with the codes."""
     challenger_head_hashes: dict[str, Digest]
     """Those of the heads that the challenger has."""
+    starts_challenger: bool
+    """Whether the round was the first of a later cycle."""
+    codes: tuple[str, ...]
+    path_rows: dict[str, codec.Vector]
+    """The row that predicts, of each linear path."""
 
 
 @dataclass(kw_only=True)
@@ -116,6 +122,7 @@ def _rebuild_version(
         except FormatError as error:
             observation.losses.append(f"the step of version {record.version} cannot be applied: {error}")
     model, manifest = observation.model, decode(blobs[BlobKind.MANIFEST], Manifest)
+    cycle, specification = read_state(manifest).cycle, model.specification or observation.definition
     observation.versions.append(
         RebuiltVersion(
             record=record,
@@ -131,6 +138,9 @@ def _rebuild_version(
                 task: codec.hash_head(layout, model.trained, task)
                 for task in (model.challenger.heads if model.challenger else ())
             },
+            starts_challenger=cycle is not None and cycle.phase == "start",
+            codes=tuple(feature.code for feature in specification.features),
+            path_rows={task: path[0].copy() for task, path in model.linear_paths.items()},
         )
     )
     for download in downloads:

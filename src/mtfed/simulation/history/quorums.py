@@ -5,6 +5,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
+from mtfed.codec import Vector
+from mtfed.codec.linear_paths import BIAS_INDEX, FILTER_COUNT, WEIGHT_INDEXES
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.site_api import REGISTER_TASKS
 from mtfed.simulation.history.events import Event, Request, Response
@@ -67,6 +69,8 @@ def check_quorums(events: Sequence[Event], observation: Observation) -> Iterator
                 for item in (parent, version)
             )
             is_changed = after[task] != before.get(task, after[task])
+            if manifest.is_migration and not _is_path_migrated(parent, version, task):
+                yield f"the migration changes the linear path of {subject}"
             is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
             is_outdated = bool(head.is_outdated) and not has_model_changed and task in lagging_tasks
             is_outdated &= not version.has_challenger  # The updates are then the challenger's.
@@ -75,11 +79,7 @@ def check_quorums(events: Sequence[Event], observation: Observation) -> Iterator
                 yield f"{subject} has {update_count} updates, quorum {quorum} and is_stale={head.is_stale}"
             if (head.is_stale or update_count < quorum) and (is_changed or head.site_weights):
                 yield f"{subject} changed with {update_count} updates, below its quorum of {quorum}"
-            if head.is_stale and version.challenger_head_hashes.get(task) not in (
-                None,
-                parent.challenger_head_hashes.get(task),
-                version.head_hashes[task],  # A challenger can start as a copy.
-            ):
+            if head.is_stale and version.has_challenger and not _is_kept_in_challenger(parent, version, task):
                 yield f"{subject} is stale, but changed in the challenger"
             if head.is_stale != (task in version.record.stale_tasks):
                 yield f"{subject} has different stale marks in its manifest and its record"
@@ -95,3 +95,33 @@ def _check_challenger(parent: RebuiltVersion, version: RebuiltVersion) -> Iterat
         or any(parent.head_hashes.get(task, digest) != digest for task, digest in version.head_hashes.items())
     ):
         yield f"version {version.manifest.version} changes the served model beside its challenger"
+    if version.has_challenger and not parent.has_challenger and not version.starts_challenger:
+        yield f"version {version.manifest.version} starts a challenger outside of a cycle's first round"
+
+
+def _is_kept_in_challenger(parent: RebuiltVersion, version: RebuiltVersion, task: str) -> bool:
+    """A challenger starts without heads, or as a copy of the served model."""
+    hashes = version.challenger_head_hashes
+    if version.starts_challenger:
+        return hashes.get(task) in (None, version.head_hashes[task])
+    return hashes.get(task) == parent.challenger_head_hashes.get(task)
+
+
+def _is_path_migrated(parent: RebuiltVersion, version: RebuiltVersion, task: str) -> bool:
+    """A code keeps its weights. A new one has zeros or, if it was renamed, those of a removed one."""
+    before, after = parent.path_rows.get(task), version.path_rows.get(task)
+    if before is None or after is None:
+        return before is after
+    old_weights, new_weights = _split_weights(parent, before), _split_weights(version, after)
+    unused = Counter(weights for code, weights in old_weights.items() if code not in new_weights)
+    added = Counter(weights for code, weights in new_weights.items() if code not in old_weights)
+    return (
+        before[BIAS_INDEX:].tobytes() == after[BIAS_INDEX:].tobytes()
+        and all(old_weights.get(code, weights) == weights for code, weights in new_weights.items())
+        and not any(map(any, added - unused))
+    )
+
+
+def _split_weights(version: RebuiltVersion, row: Vector) -> dict[str, bytes]:
+    weights = row[WEIGHT_INDEXES].reshape(-1, FILTER_COUNT)
+    return {code: values.tobytes() for code, values in zip(version.codes, weights, strict=True)}
