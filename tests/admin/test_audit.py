@@ -18,6 +18,7 @@ from mtfed.protocol.errors import (
     UnavailableError,
     VerificationError,
 )
+from mtfed.protocol.manifest_header import ManifestTree
 from mtfed.protocol.trust import RetiredKey, TrustChain, TrustRecord
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
@@ -146,6 +147,14 @@ async def test_audit_of_a_range_starts_from_the_nearest_snapshot(backup):
 async def test_audit_detects_a_signed_false_manifest(backup, change_manifest, expected):
     await forge_version(backup, BACKUP_VERSION, change_manifest)
     assert expected in await list_violations(backup)
+
+
+async def test_audit_detects_a_signed_header_that_hides_an_update(backup, monkeypatch):
+    manifest = await open_backup(backup.directory).get_manifest(BACKUP_VERSION)
+    forged_tree = ManifestTree(encode(replace(manifest, updates=manifest.updates[1:])))
+    monkeypatch.setattr(records, "ManifestTree", lambda _: forged_tree)
+    await forge_version(backup, BACKUP_VERSION, lambda manifest: manifest)
+    assert "is not that of the manifest" in await list_violations(backup)
 
 
 async def test_audit_detects_a_rewritten_old_manifest(backup):

@@ -7,7 +7,7 @@ import pytest
 
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.runtime.failpoints import Failpoint
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.egress import UnloggedEgress
 from mtfed.simulation.faults.specification import Fault, FaultKind, RandomFaults
 from mtfed.simulation.history.events import Response, read_history
 from mtfed.simulation.scenario import Scenario, SiteClass
@@ -77,7 +77,7 @@ async def test_an_old_result_gets_its_receipt_or_is_refused_under_a_new_leader(s
 
     for replica in cluster.replicas.values():
         network = NetworkSettings(proxy="", urls=(replica.url,))
-        async with create_unlogged_egress(site.state.read_identity(), network) as egress:
+        async with UnloggedEgress(site.state.read_identity(), network) as egress:
             client = SiteClient(egress)
             receipt = await upload_update(client, round_number=pending.round_number, payload=pending.payload)
             assert receipt == original

@@ -9,7 +9,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.runtime.failpoints import Failpoint
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.egress import UnloggedEgress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.rounds.participation import PendingUpdate
@@ -21,7 +21,7 @@ from tests.coordinator.clusters import train_until
 @contextlib.asynccontextmanager
 async def connect_to_replica(site, replica):
     network = NetworkSettings(proxy="", urls=(replica.url,))
-    async with create_unlogged_egress(site.state.read_identity(), network) as egress:
+    async with UnloggedEgress(site.state.read_identity(), network) as egress:
         yield SiteClient(egress)
 
 

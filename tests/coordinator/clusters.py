@@ -1,5 +1,7 @@
 """Steering a running cluster one version at a time."""
 
+import ssl
+
 import aiohttp
 from msgspec.structs import replace
 
@@ -36,3 +38,14 @@ def list_blob_paths(replica, kind):
 
 def list_round_numbers(replica, kind):
     return {int(path.name.partition("-")[0]) for path in list_blob_paths(replica, kind)}
+
+
+async def read_metrics(replica):
+    """Return each sample's value, by its name with its labels."""
+    context = ssl.create_default_context(cafile=replica.paths.ca_certificate)
+    async with (
+        aiohttp.ClientSession() as session,
+        session.get(f"{replica.url}/metrics", ssl=context) as reply,
+    ):
+        samples = [line.rpartition(" ") for line in (await reply.text()).splitlines() if line[0] != "#"]
+    return {name: float(value) for name, _, value in samples}

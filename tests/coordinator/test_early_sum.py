@@ -3,34 +3,22 @@
 import asyncio
 import itertools
 import shutil
-import ssl
 
-import aiohttp
 import pytest
 
 from mtfed.admin.audit import audit_federation
 from mtfed.coordinator.rounds.following import BATCH_LENGTH
 from mtfed.protocol.cluster import BlobKind
 from mtfed.runtime.failpoints import Failpoint
-from tests.coordinator.clusters import apply_settings, list_blob_paths
+from tests.coordinator.clusters import apply_settings, list_blob_paths, read_metrics
 from tests.support.system import corrupt_file
 
 SITE_COUNT = BATCH_LENGTH + 2
 
 
-async def count_early_updates(replica):
-    context = ssl.create_default_context(cafile=replica.paths.ca_certificate)
-    async with (
-        aiohttp.ClientSession() as session,
-        session.get(f"{replica.url}/metrics", ssl=context) as reply,
-    ):
-        lines = (await reply.text()).splitlines()
-    return next(float(line.split()[1]) for line in lines if line.startswith("mtfed_early_updates_total"))
-
-
 async def wait_for_early_sums(cluster):
     for replica in cluster.replicas.values():
-        while not await count_early_updates(replica):
+        while not (await read_metrics(replica))["mtfed_early_updates_total"]:
             await asyncio.sleep(0.1)
 
 

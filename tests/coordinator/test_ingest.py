@@ -8,7 +8,7 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.runtime.failpoints import Failpoint
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.egress import UnloggedEgress
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.rounds.participation import PendingUpdate
 from mtfed.site.state import read_file
@@ -25,7 +25,7 @@ async def test_an_update_with_a_wrong_signature_gets_no_receipt_and_does_not_blo
         ].state
         payload = read_file(state.pending_update_path, PendingUpdate).payload
         digest, middle = hash_bytes(payload), len(payload) // 2
-        async with create_unlogged_egress(state.read_identity(), NetworkSettings(proxy="")) as egress:
+        async with UnloggedEgress(state.read_identity(), NetworkSettings(proxy="")) as egress:
 
             async def send_piece(signature, start, end):
                 request = site_api.UploadRequest(

@@ -3,6 +3,7 @@
 import pytest
 
 from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.manifest_header import ManifestTree
 from mtfed.protocol.site_api import (
     DOWNLOAD_PATH,
     HEARTBEAT,
@@ -81,7 +82,7 @@ def create_partial_response(byte_range, body):
 
 async def test_a_download_must_have_exactly_the_requested_bytes(start_cluster):
     admin = (await start_cluster()).admin
-    data = await admin.find_blob(get_manifest_key(await admin.get_version(0)))
+    data = ManifestTree(await admin.find_blob(get_manifest_key(await admin.get_version(0)))).header
     correct = [create_partial_response("5-9", data[5:10]), create_partial_response("5-", data[5:])]
     incorrect = [
         create_partial_response("5-9", data[5:9]),

@@ -16,8 +16,9 @@ from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.load_generator.generator import generate_load
 from mtfed.simulation.load_generator.records import Event, FinishedRound, LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
-from mtfed.simulation.load_generator.workload import Workload
+from mtfed.simulation.load_generator.workload import LinkClass, Workload
 from mtfed.simulation.synthetic import synthesize_cohort
+from tests.coordinator.clusters import read_metrics
 
 
 async def run_load_command(*arguments):
@@ -57,6 +58,30 @@ async def test_two_shards_of_emulated_and_real_sites_produce_auditable_versions(
     assert (groups["all"]["included_count"], groups["all"]["eligible_count"]) == (12, 12)
     assert groups["real, 1 Mbps"]["included_count"] == 2
     assert 0 < groups["all"]["sync_seconds"]["maximum"] < math.inf
+
+
+@pytest.mark.parametrize("site_count", [4, 70], ids=["unmasked", "masked"])
+async def test_emulated_sites_fetch_each_manifest_and_get_no_round_refused(tmp_path, site_count):
+    synthesize_cohort(tmp_path / "cohort", site_count=2, subject_count=400)
+    path = tmp_path / "cohort" / "federation.toml"
+    settings = f'pace = "continuous"\nminimum_site_count = {site_count}\nlast_version = 3\n'
+    path.write_text(settings + path.read_text())
+    workload = Workload(
+        site_count=site_count,
+        last_round=3,
+        link_classes=(LinkClass(share=1),),
+        training_seconds=0,
+        computation_seconds=0,
+    )
+    async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
+        run = await generate_load(
+            workload, admin_directory=cluster.admin_directory, output_directory=tmp_path / "load"
+        )
+        metrics = await read_metrics(cluster.replicas["replica-1"])
+        assert not (await audit_federation(cluster.admin)).violations
+    assert [finished.result.version.version for finished in run.rounds] == [1, 2, 3]
+    step_size = sum(finished.result.version.step_size for finished in run.rounds)
+    assert metrics["mtfed_downloaded_bytes_total"] > site_count * (step_size + 2000)
 
 
 def test_workload_has_exact_link_shares_and_a_real_site_in_each_class():

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from mtfed.admin.certificates import CertificateAuthority
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.egress import UnloggedEgress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.link import LinkEstimator
@@ -72,7 +72,7 @@ def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():
             ca_certificate=certificate,
             credentials=(Credential(private_key=bytes(32), token_hash=""),),
         )
-        rankings.append(SiteClient(create_unlogged_egress(identity, NetworkSettings())).urls)
+        rankings.append(SiteClient(UnloggedEgress(identity, NetworkSettings())).urls)
 
     counts = Counter(tuple(urls[:2]) for urls in rankings)
     assert len(counts) == 6 and all(70 < count < 130 for count in counts.values())

@@ -13,7 +13,7 @@ from mtfed.protocol.errors import (
     FormatError,
     VerificationError,
 )
-from mtfed.protocol.manifest import Refusal, RoundResult, SpecificationReference, VersionRecord
+from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, SpecificationReference, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
@@ -114,7 +114,9 @@ class _Audit:
                 round_number, receipts = refusal.round_number, refusal.receipts
             else:
                 await self._archive.verify_versions([result.version])
-                manifest = await self._archive.read_manifest(result.version)
+                encoded_manifest = await self._archive.get_blob(records.get_manifest_key(result.version))
+                violations += invariants.check_header(encoded_manifest, result.version)
+                manifest = decode(encoded_manifest, Manifest)
                 self._specifications[result.version.version] = manifest.specification or None
                 self._constraints[result.version.version] = invariants.extract_constraints(manifest)
                 parent = self._parents[result.round_number]

@@ -4,9 +4,12 @@ from pathlib import Path
 
 from mtfed import codec
 from mtfed.admin.archive import Archive
+from mtfed.protocol.base import decode
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.manifest import Manifest, VersionRecord
+from mtfed.protocol.manifest_header import select_site_manifest
 from mtfed.storage.files import write_atomically
+from mtfed.storage.records import get_manifest_key
 
 
 async def export_version(
@@ -19,7 +22,7 @@ async def export_version(
 ) -> VersionRecord:
     """Rebuild and verify `version`, that of `tag` or the latest, and write it to each given destination.
 
-    `output_directory` receives safetensors with the manifest and the schema.
+    `output_directory` receives safetensors with the manifest's header and the schema.
     `snapshot_path` receives the snapshot that a site can import.
     """
     if snapshot_path is not None and snapshot_path.exists():
@@ -31,11 +34,11 @@ async def export_version(
     if output_directory is not None:
         from mtfed.model.inference.export import export_model  # Imports PyTorch.
 
-        definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
+        encoded_manifest = await archive.get_blob(get_manifest_key(record))
         export_model(
             output_directory,
-            definition=definition,
-            manifest=manifest,
+            definition=await archive.get_definition(),
+            manifest=decode(select_site_manifest(record, encoded_manifest), Manifest),
             model=model,
             manifest_hash=record.manifest_hash,
         )

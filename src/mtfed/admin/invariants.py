@@ -11,6 +11,7 @@ from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import Manifest, RoundResult, SpecificationReference, VersionRecord
+from mtfed.protocol.manifest_header import select_site_manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import create_update_statement, verify_signature
 from mtfed.storage.seed import ROUNDS_PER_EPOCH
@@ -76,6 +77,12 @@ def check_manifest(
         if record.epoch < parent.epoch:
             yield f"epoch {record.epoch} follows epoch {parent.epoch}"
         yield from _check_migration(manifest) if manifest.is_migration else check_round_heads(manifest)
+
+
+def check_header(encoded_manifest: bytes, record: VersionRecord) -> Iterator[str]:
+    """Require that the sites' proofs state what the manifest lists."""
+    if hash_bytes(select_site_manifest(record, encoded_manifest)) != record.site_manifest_hash:
+        yield f"the signed header {record.header_hash} is not that of the manifest"
 
 
 def _check_migration(manifest: Manifest) -> Iterator[str]:

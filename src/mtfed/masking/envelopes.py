@@ -2,7 +2,8 @@
 
 import itertools
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
@@ -23,6 +24,7 @@ from mtfed.protocol.masking import (
     KeyHolder,
     MaskingTerms,
     RangeProof,
+    SecretBound,
 )
 from mtfed.protocol.signing import create_offer_statement, verify_signature
 
@@ -55,6 +57,14 @@ def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
     return protected - {ENCODER_SEGMENT} if ENCODER_SEGMENT in protected else set()
 
 
+@dataclass(frozen=True)
+class SegmentMask:
+    residues: Residues
+    proof: RangeProof
+    bounds: Sequence[SecretBound]
+    """By key holder."""
+
+
 def create_masks(
     terms: MaskingTerms,
     segments: Mapping[str, Residues],
@@ -67,36 +77,65 @@ def create_masks(
 ) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
     """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
-    masks, proofs, bounds = {}, {}, {}
-    for name, residues in segments.items():
-        segment = terms.segments.get(name)
-        if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
-            raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
-        first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
-        masks[name] = first + second + third
-        proofs[name], bounds[name] = create_proof(
-            name,
-            residues,
-            bound_exponents[name],
-            streams=(first, second, third),
-            pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in seeds],
-        )
-    context = _create_context(terms, site_id, segments)
+    masks = {
+        name: create_mask(terms, seeds, name, residues, bound_exponent=bound_exponents[name])
+        for name, residues in segments.items()
+    }
+    ciphertexts = seal_envelopes(
+        terms,
+        seeds,
+        masks,
+        site_id=site_id,
+        classes=classes,
+        encoder_part=encoder_part,
+        encoder_weight=encoder_weight,
+    )
+    proofs = {name: mask.proof for name, mask in masks.items()}
+    return {name: mask.residues for name, mask in masks.items()}, ciphertexts, proofs
+
+
+def create_mask(
+    terms: MaskingTerms, seeds: Sequence[bytes], name: str, residues: Residues, *, bound_exponent: int
+) -> SegmentMask:
+    segment = terms.segments.get(name)
+    if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
+        raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
+    first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
+    proof, bounds = create_proof(
+        name,
+        residues,
+        bound_exponent,
+        streams=(first, second, third),
+        pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in seeds],
+    )
+    return SegmentMask(first + second + third, proof, bounds)
+
+
+def seal_envelopes(
+    terms: MaskingTerms,
+    seeds: Sequence[bytes],
+    masks: Mapping[str, SegmentMask],
+    *,
+    site_id: str,
+    classes: ClassCounts,
+    encoder_part: EncoderPart,
+    encoder_weight: float,
+) -> tuple[bytes, ...]:
+    """Return each key holder's ciphertext."""
+    context = _create_context(terms, site_id, masks)
     ciphertexts = []
     for index, holder in enumerate(terms.key_holders):
         first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
-        contents = encode(
-            EnvelopeContents(
-                seeds=(first_seed, second_seed),
-                classes=classes,
-                encoder_part=encoder_part,
-                encoder_weight=encoder_weight,
-                bounds={name: parts[index] for name, parts in bounds.items()},
-            )
+        contents = EnvelopeContents(
+            seeds=(first_seed, second_seed),
+            classes=classes,
+            encoder_part=encoder_part,
+            encoder_weight=encoder_weight,
+            bounds={name: mask.bounds[index] for name, mask in masks.items()},
         )
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
-        ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
-    return masks, tuple(ciphertexts), proofs
+        ciphertexts.append(_SUITE.encrypt(encode(contents), public_key, info=context))
+    return tuple(ciphertexts)
 
 
 def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519PrivateKey) -> EnvelopeContents:

@@ -1,8 +1,8 @@
 """The permanent record of each round: a manifest or a refusal."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
@@ -69,6 +69,14 @@ class SpecificationReference(Struct, frozen=True, kw_only=True):
     digest: Digest
 
 
+class UpdateTree(Struct, frozen=True, kw_only=True):
+    """See `mtfed.protocol.manifest_header`."""
+
+    update_count: Count
+    depth: Annotated[int, Meta(ge=0, le=32)]
+    root: Digest
+
+
 class Manifest(Struct, frozen=True, kw_only=True):
     """The contents of one version. Version 0 has no parent, step or updates. A migration has no updates."""
 
@@ -100,6 +108,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """In a masked round, the receipts of the two key holders' answers that removed the masks."""
     is_forgetting: bool | UnsetType = UNSET
     """Whether the version promotes the challenger of a `revoke --forget`. It has no head below its quorum."""
+    update_tree: UpdateTree | UnsetType = UNSET
+    """Only a header has it. That lacks `updates`, the heads' sites, `settings.sites` and `learning_state`."""
 
     @property
     def specification_version(self) -> int:
@@ -157,6 +167,13 @@ class VersionRecord(Struct, frozen=True, kw_only=True):
     signature: bytes = b""
     model_round_number: Count | UnsetType = UNSET
     """After a validation round, the round that made the model. All versions of a model share one snapshot."""
+    header_hash: Digest | UnsetType = UNSET
+    """The hash of the manifest's header. The versions of release 0.4.3 and earlier have none."""
+
+    @property
+    def site_manifest_hash(self) -> Digest:
+        """The hash of what a site downloads and exports as the version's manifest."""
+        return self.header_hash or self.manifest_hash
 
 
 class RoundResult(Struct, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
 
 DEADLINE_FRACTION = 0.85
+MAXIMUM_SITE_COUNT = 8000
 
 BitRate = Annotated[float, Meta(ge=0.01, le=32)]
 """Bits on the wire per quantized parameter. 32 sends float32 values."""

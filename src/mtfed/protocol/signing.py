@@ -24,6 +24,7 @@ SIGNED_VERSION_FIELDS = (
     "step_size",
     "stale_tasks",
     "model_round_number",
+    "header_hash",
 )
 """An addition to this list raises `PROTOCOL_VERSION`."""
 

@@ -17,6 +17,7 @@ from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.manifest_header import SiteProof
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms, NoiseScope
 from mtfed.protocol.rounds import Assignment, Receipt
 from mtfed.protocol.trust import TrustChain
@@ -397,6 +398,17 @@ class OutcomeResponse(Struct, frozen=True, kw_only=True):
     refusal_reason: RefusalReason | None = None
 
 
+class ProofRequest(Struct, frozen=True, kw_only=True):
+    version: Count
+
+
+class ProofResponse(Struct, frozen=True, kw_only=True):
+    """What a version that has a `header_hash` states about the caller."""
+
+    header: bytes
+    proof: SiteProof
+
+
 class TagsResponse(Struct, frozen=True, kw_only=True):
     epoch: PositiveCount
     versions: dict[Name, Count]
@@ -427,10 +439,11 @@ UPLOAD_ANSWER = Endpoint("/v1/site/answer", UploadRequest, UploadResponse)
 DECLINE = Endpoint("/v1/site/decline", DeclineRequest, Empty)
 HEARTBEAT = Endpoint("/v1/site/heartbeat", HeartbeatRequest, HeartbeatResponse)
 GET_OUTCOME = Endpoint("/v1/site/outcome", OutcomeRequest, OutcomeResponse)
+GET_PROOF = Endpoint("/v1/site/proof", ProofRequest, ProofResponse)
 GET_TAGS = Endpoint("/v1/site/tags", Empty, TagsResponse)
 PROBE = Endpoint("/v1/site/probe", ProbeRequest, ProbeResponse)
 
 DOWNLOAD_PATH = "/v1/site/versions/{version}/{artifact}"
 """GET, with `Range` support. A snapshot exists for the two newest multiples of `SNAPSHOT_INTERVAL`
-and for some older ones; otherwise the error is `NOT_FOUND`."""
+and for some older ones; otherwise the error is `NOT_FOUND`. The manifest is that of `site_manifest_hash`."""
 Artifact = Literal["step", "snapshot", "manifest"]

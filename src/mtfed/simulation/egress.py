@@ -15,5 +15,6 @@ class _DiscardingLog(EgressLog):
         pass
 
 
-def create_unlogged_egress(identity: Identity, network: NetworkSettings) -> Egress:
-    return Egress(identity, network, log=_DiscardingLog(Path(), site_id=identity.site_id))
+class UnloggedEgress(Egress):
+    def __init__(self, identity: Identity, network: NetworkSettings) -> None:
+        super().__init__(identity, network, log=_DiscardingLog(Path(), site_id=identity.site_id))

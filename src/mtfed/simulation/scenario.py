@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from mtfed.protocol.base import Count, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.settings import MAXIMUM_SITE_COUNT
 from mtfed.simulation.faults.specification import Fault, FaultKind, Names, RandomFaults
 from mtfed.simulation.network.link import Link
 from mtfed.site.configuration import Policy
@@ -51,7 +52,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
     federation: Path | None = None
     data: DataSource | None = None
     """Without `federation` and `data`, the synthetic cohort is used."""
-    site_count: Annotated[int, Meta(ge=2, le=1000)] | None = None
+    site_count: Annotated[int, Meta(ge=2, le=MAXIMUM_SITE_COUNT)] | None = None
     """The size of the synthetic cohort (default 24), or the number of sites to take from `data`."""
     seed: Count = 0
     replica_count: Literal[1, 3, 5] | None = None

@@ -292,7 +292,7 @@ class SiteClient(Failover):
 
     async def download_manifest(self, record: VersionRecord, path: Path) -> None:
         await self.download_artifact(
-            record.version, "manifest", path, digest=record.manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
+            record.version, "manifest", path, digest=record.site_manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
         )
 
     async def fail_back_periodically(self) -> NoReturn:

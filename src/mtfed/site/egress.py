@@ -46,6 +46,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.DECLINE,
     site_api.HEARTBEAT,
     site_api.GET_OUTCOME,
+    site_api.GET_PROOF,
     site_api.GET_TAGS,
     site_api.PROBE,
 )

@@ -17,7 +17,7 @@ from mtfed.storage.files import synchronize_path, translate_write_errors
 
 FILE_NAME = "egress.jsonl"
 _FILE_COUNT = 8
-_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition", "envelopes")
+_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition", "envelopes", "header", "proof")
 _logger = logging.getLogger(__name__)
 
 

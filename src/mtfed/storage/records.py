@@ -29,6 +29,7 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.commands import CommandId, CommandResult, LogPosition
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
+from mtfed.protocol.manifest_header import ManifestTree
 from mtfed.protocol.masking import NoiseScope
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
@@ -319,11 +320,13 @@ def create_version_record(
     federation_id: str,
     signing_key: Ed25519PrivateKey,
 ) -> VersionRecord:
+    encoded_manifest = encode(manifest)
     record = VersionRecord(
         epoch=manifest.epoch,
         version=manifest.version,
         round_number=manifest.round_number,
-        manifest_hash=hash_bytes(encode(manifest)),
+        manifest_hash=hash_bytes(encoded_manifest),
+        header_hash=hash_bytes(ManifestTree(encoded_manifest).header),
         model_hash=manifest.model_hash,
         snapshot_size=snapshot_size,
         step_hash=manifest.step_hash,

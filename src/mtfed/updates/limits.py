@@ -27,7 +27,7 @@ _SMALLEST_TERM_BOUND = 16
 _TERM_LIMIT = 1e5
 """Per subject, for the sum of the magnitudes of a task's terms. They include its count of rows."""
 _MAXIMUM_TERM_SUM = 2.0**30
-"""The terms of 4,096 sites then add up without an overflow."""
+"""A residue is then at most 2 ** 50, so those of `MAXIMUM_SITE_COUNT` sites add up without an overflow."""
 
 
 def compute_delta_limit(assignment: Assignment) -> float:

@@ -55,7 +55,7 @@ class SiteRoutes:
         self._relay = EnvelopeRelay(self._view, self._history, self._replicator)
         self._authenticator = SiteAuthenticator(self._view, self._credentials.federation_id)
         self._read_latest_blob = alru_cache(maxsize=2)(self._replicator.read_required_blob)
-        """Every site asks for the latest step and manifest at once, while the disk is busiest."""
+        """Every site asks for the latest step at once, while the disk is busiest."""
         self._polling = Polling(self._view, self._history, self._monitor, self._peers, self._check_access)
 
     def create_routes(self) -> list[web.RouteDef]:
@@ -77,6 +77,7 @@ class SiteRoutes:
             self._create_route(site_api.DECLINE, self._record_decline),
             self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
             self._create_route(site_api.GET_OUTCOME, self._get_outcome),
+            self._create_route(site_api.GET_PROOF, self._get_proof),
             self._create_route(site_api.GET_TAGS, self._get_tags),
             self._create_route(site_api.PROBE, self._answer_probe),
         ]
@@ -300,6 +301,14 @@ class SiteRoutes:
             withheld_tasks=manifest.list_withheld_tasks(site.site_id),
         )
 
+    async def _get_proof(
+        self, site: AuthenticatedSite, request: site_api.ProofRequest
+    ) -> site_api.ProofResponse:
+        await self._synchronize_view(site)
+        record = await self._history.get_version(request.version)
+        tree = await self._history.get_manifest_tree(records.get_manifest_key(record))
+        return site_api.ProofResponse(header=tree.header, proof=tree.create_proof(site.site_id))
+
     async def _get_tags(self, site: AuthenticatedSite, _: Empty) -> site_api.TagsResponse:
         await self._synchronize_view(site)
         return site_api.TagsResponse(epoch=self._view.federation.epoch, versions=self._view.tags.versions)
@@ -317,7 +326,11 @@ class SiteRoutes:
         version = int(request.match_info["version"])
         if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
             await self._synchronize_view(site)
-        key = _get_artifact_key(await self._history.get_version(version), artifact)
+        record = await self._history.get_version(version)
+        key = _get_artifact_key(record, artifact)
+        if artifact == "manifest" and record.header_hash:
+            header = (await self._history.get_manifest_tree(key)).header
+            return await serving.send_bytes(request, header, on_chunk=self._metrics.downloaded_bytes.inc)
         if artifact != "snapshot" and version == self._view.round.latest.version:
             data = await self._read_latest_blob(key)
             if artifact == "step" and site.lacks_version(version):

@@ -1,5 +1,6 @@
 """Reads of immutable records: the definition, plans, round results, manifests and refusals."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import cast
@@ -14,6 +15,7 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
+from mtfed.protocol.manifest_header import ManifestTree
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
 from mtfed.storage import records
 from mtfed.storage.rebuilding import Rebuilder
@@ -23,6 +25,7 @@ from mtfed.storage.seed import ROUNDS_PER_EPOCH
 _PAGE_SIZE = 1000
 _CACHE_SIZE = 12
 _CACHED_TIME_COUNT = 1024
+_CACHED_TREE_COUNT = 4
 
 
 class History:
@@ -37,6 +40,7 @@ class History:
         )
         self.get_specification = alru_cache(2)(self._find_specification)
         self.get_commit_time = alru_cache(_CACHED_TIME_COUNT)(self._read_commit_time)
+        self.get_manifest_tree = alru_cache(_CACHED_TREE_COUNT)(self._build_manifest_tree)
         self._read_migration_cached = alru_cache(2)(self._read_migration)
 
     async def load_definition(self) -> None:
@@ -106,6 +110,9 @@ class History:
             if len(page) < _PAGE_SIZE:
                 return
             first_round = page[-1].round_number + 1
+
+    async def _build_manifest_tree(self, key: BlobKey) -> ManifestTree:
+        return await asyncio.to_thread(ManifestTree, await self._replicator.read_required_blob(key))
 
     async def _read_commit_time(self, version: int) -> float | None:
         """Return the Unix time of `version`. Version 0 has none."""

@@ -13,11 +13,11 @@ from mtfed.protocol.accounts import Author
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.commands import CommandHeader, CommandResponse, CommandResult, LogPosition
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.settings import MAXIMUM_SITE_COUNT
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage import records
 from mtfed.storage.records import BARRIER_KEY, INVITATION_PREFIX, LAST_COMMAND_KEY, TRUST_KEY, CommandRecord
 
-MAXIMUM_SITE_COUNT = 8000
 """One transaction can change every site's record, and the sum of their terms cannot overflow."""
 _GROUP_SITE_COUNT = 400
 """A group that has this many sites takes no further request."""

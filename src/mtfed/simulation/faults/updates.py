@@ -14,7 +14,7 @@ from mtfed.protocol.errors import RequestError, UnavailableError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, DeclineReason, DeclineRequest, UploadRequest
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.egress import UnloggedEgress
 from mtfed.simulation.faults.injection import SIMULATOR_HISTORY_NAME, Injection
 from mtfed.simulation.history.events import Request, Response, append_event
 from mtfed.simulation.history.exchanges import describe_piece
@@ -118,7 +118,7 @@ class _Forger:
 @contextlib.asynccontextmanager
 async def _forge_requests(injection: Injection) -> AsyncIterator[_Forger]:
     identity = injection.sites[0].state.read_identity()
-    async with create_unlogged_egress(identity, NetworkSettings(proxy="")) as egress:
+    async with UnloggedEgress(identity, NetworkSettings(proxy="")) as egress:
         yield _Forger(injection, egress)
     injection.mark_started()
 

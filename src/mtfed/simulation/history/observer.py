@@ -17,6 +17,7 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
+from mtfed.protocol.manifest_header import select_site_manifest
 from mtfed.runtime.concurrency import map_concurrently
 from mtfed.simulation.history.events import Download
 
@@ -146,4 +147,5 @@ def _rebuild_version(
     for download in downloads:
         artifact = download.artifact
         data = codec.serialize_model(model) if artifact == "snapshot" else blobs.get(BlobKind(artifact), b"")
+        data = select_site_manifest(record, data) if artifact == "manifest" else data
         observation.download_digests[download] = hash_bytes(data[download.offset : download.end_offset])

@@ -1,44 +1,42 @@
 """A process of sites that use the site package's client and uploader, but hold no model.
 
-Each update is fresh noise, in the code of its round. Steps are downloaded and checked against their signed
-hashes, not applied.
+They send and fetch all that real sites do. Steps and manifests are checked against their signed hashes, and
+then discarded.
 """
 
 import asyncio
+import contextlib
+import gc
 import secrets
 import time
 from pathlib import Path
 
-import numpy as np
 import uvloop
 
 from mtfed import codec
-from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
 from mtfed.runtime.concurrency import run_concurrently
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.runtime.logs import configure_logging
-from mtfed.simulation.egress import create_unlogged_egress
+from mtfed.simulation.load_generator.emulated_link import ShapedEgress
+from mtfed.simulation.load_generator.emulated_updates import UpdateFactory
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
-from mtfed.site.configuration import NetworkSettings
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import Credential, Identity
-from mtfed.updates.encoding import pack_update
-from mtfed.updates.segments import UpdateCodec
+from mtfed.storage.files import raise_open_file_limit
 
-_STEP_SCALE = 1e-3
+_COLLECTION_THRESHOLD = 50_000
 
 
 def prepare_fork() -> None:
@@ -48,18 +46,21 @@ def prepare_fork() -> None:
 def run_process(argument: bytes) -> None:
     arguments = decode(argument, ProcessArguments)
     configure_logging()
-    uvloop.run(run_concurrently(_run_site(arguments, invited) for invited in arguments.sites))
+    raise_open_file_limit()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    updates = UpdateFactory()
+    uvloop.run(run_concurrently(_run_site(arguments, invited, updates) for invited in arguments.sites))
 
 
-async def _run_site(arguments: ProcessArguments, invited: InvitedSite) -> None:
+async def _run_site(arguments: ProcessArguments, invited: InvitedSite, updates: UpdateFactory) -> None:
     invitation = invited.invitation
     credential = Credential(private_key=secrets.token_bytes(32), token_hash=hash_bytes(invitation.token))
     identity = Identity.from_invitation(invitation, (credential,))
-    async with create_unlogged_egress(identity, NetworkSettings(proxy=invited.proxy_url)) as egress:
+    async with ShapedEgress(identity, invited.site.link) as egress:
         client = SiteClient(egress)
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call_endpoint(site_api.ENROLL, request)
-        site = _EmulatedSite(arguments, invited, client, federation.definition)
+        site = _EmulatedSite(arguments, invited, client, federation.get_latest_definition(), updates)
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)
@@ -74,7 +75,10 @@ class _EmulatedSite:
         invited: InvitedSite,
         client: SiteClient,
         definition: Definition,
+        updates: UpdateFactory,
     ) -> None:
+        self._updates = updates
+        self._manifest_download: asyncio.Task[None] | None = None
         self._arguments = arguments
         self._site = invited.site
         self._client = client
@@ -108,6 +112,8 @@ class _EmulatedSite:
                     )
                     await self._upload_payload(assignment.round_number, payload)
                 handled_round = assignment.round_number
+        if self._manifest_download is not None:
+            await self._manifest_download
 
     def _is_crashing_key_holder(self, assignment: Assignment) -> bool:
         is_first_holder = (
@@ -137,7 +143,16 @@ class _EmulatedSite:
             path.unlink()
             await asyncio.sleep(self._arguments.workload.computation_seconds)
             self._arguments.record_event(self._site, Failpoint.SITE_VERSION_STORED, record.round_number)
+        if self._manifest_download is None or self._manifest_download.done():
+            self._manifest_download = asyncio.create_task(self._download_manifest(records[-1]))
         return records[-1]
+
+    async def _download_manifest(self, record: VersionRecord) -> None:
+        """A real site does this in the background, for its exports."""
+        path = Path(self._arguments.directory, f"{self._site.site_id}.manifest")
+        with contextlib.suppress(UnavailableError):
+            await self._client.create_background_client().download_manifest(record, path)
+        path.unlink(missing_ok=True)
 
     async def _train_round(self, assignment: Assignment, deadline: float) -> bytes:
         """Return the update at the time at which a real site would have encoded it."""
@@ -146,7 +161,7 @@ class _EmulatedSite:
         training_end = time.monotonic() + seconds
         self.progress.enter_phase(Phase.TRAINING)
         training = asyncio.create_task(self._emulate_training(training_end))
-        payload = await asyncio.to_thread(self._create_update, assignment)
+        payload = self._updates.create_update(self._definition.layout, assignment, self._site)
         await training
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)
@@ -166,20 +181,3 @@ class _EmulatedSite:
                 raise
         else:
             self._arguments.record_event(self._site, Failpoint.SITE_RECEIPT_RECEIVED, round_number)
-
-    def _create_update(self, assignment: Assignment) -> bytes:
-        """Draw the residues directly, because encoding a delta would take the CPU that the cluster needs."""
-        generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
-        layout, code = self._definition.layout, assignment.code
-        specs = UpdateCodec.from_assignment(layout, assignment).list_segments(assignment.task_shares)
-        segments = {spec.name: np.zeros(spec.length - CHECKSUM_LENGTH, spec.dtype) for spec in specs}
-        encoder = segments[ENCODER_SEGMENT]
-        segments[ENCODER_SEGMENT] = generator.integers(-1, 2, len(encoder), np.int8).astype(encoder.dtype)
-        return pack_update(
-            assignment,
-            {name: append_checksum(residues) for name, residues in segments.items()},
-            sizes=dict.fromkeys(segments, 0.0) | {ENCODER_SEGMENT: 1.0 if code else 0.0},
-            encoder_part="all" if code else "none",
-            step_scales=(_STEP_SCALE,) * len(layout.tensors) if code else (),
-            site_id=self._site.site_id,
-        )

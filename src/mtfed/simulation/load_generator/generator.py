@@ -17,6 +17,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import RoundResult
+from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.records import (
     RUN_FILE_NAME,
@@ -31,7 +32,7 @@ from mtfed.simulation.processes.launcher import ChildProcess, Launcher, describe
 
 _EMULATED_MODULE = "mtfed.simulation.load_generator.emulated_site"
 _REAL_MODULE = "mtfed.simulation.load_generator.real_site"
-_SITES_PER_PROCESS = 40
+_MINIMUM_SITES_PER_PROCESS = 40
 _POLL_INTERVAL_SECONDS = 1.0
 _ADMIN_TIMEOUT_SECONDS = 300.0
 _FINAL_DOWNLOAD_SECONDS = 300.0
@@ -112,10 +113,11 @@ async def generate_load(
 async def _invite_sites(
     stack: contextlib.AsyncExitStack, admin: AdminClient, sites: Sequence[LoadSite]
 ) -> list[InvitedSite]:
-    shaper = await stack.enter_async_context(run_link_shaper({site.site_id: site.link for site in sites}))
+    links = {site.site_id: site.link for site in sites if site.is_real}
+    shaper = await stack.enter_async_context(run_link_shaper(links))
     invitations = await admin.invite_sites(site.site_id for site in sites)
     return [
-        InvitedSite(site=site, invitation=invitation, proxy_url=shaper.proxy_urls[site.site_id])
+        InvitedSite(site=site, invitation=invitation, proxy_url=shaper.proxy_urls.get(site.site_id, ""))
         for site, invitation in zip(sites, invitations, strict=True)
     ]
 
@@ -123,7 +125,7 @@ async def _invite_sites(
 def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
     """Return the sites of each process."""
     emulated = [invited for invited in sites if not invited.site.is_real]
-    process_count = -(-len(emulated) // _SITES_PER_PROCESS)
+    process_count = min(-(-len(emulated) // _MINIMUM_SITES_PER_PROCESS), count_usable_cpus())
     real_groups = [[invited] for invited in sites if invited.site.is_real]
     return real_groups + [emulated[index::process_count] for index in range(process_count)]
 

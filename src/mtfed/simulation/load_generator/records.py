@@ -28,6 +28,7 @@ class InvitedSite(Struct, frozen=True, kw_only=True):
     site: LoadSite
     invitation: Invitation
     proxy_url: str
+    """That of a real site's link."""
 
 
 class ProcessArguments(Struct, frozen=True, kw_only=True):

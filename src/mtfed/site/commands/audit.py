@@ -11,8 +11,10 @@ from typing import NamedTuple
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import Manifest, VersionRecord
+from mtfed.protocol.manifest_header import SiteEntry, extract_entry, verify_entry
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import create_update_statement, verify_version
+from mtfed.protocol.site_api import GET_PROOF, ProofRequest
 from mtfed.protocol.trust import follow_chain
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.client import SiteClient, connect_site
@@ -87,7 +89,7 @@ async def audit_site(
             client.egress.identity,
             log,
             records,
-            functools.partial(_fetch_manifest, client),
+            functools.partial(_fetch_entry, client),
             versions=range(first_version, last_version + 1),
             report_progress=report_progress,
         )
@@ -109,7 +111,9 @@ async def _audit_export(
         identity,
         log,
         [record for record in index.records if record.version >= first_version],
-        lambda record: asyncio.to_thread(export.read_manifest, record),
+        lambda record: asyncio.to_thread(
+            lambda: extract_entry(export.read_manifest(record), identity.site_id)
+        ),
         versions=range(first_version, last.version + 1),
         report_progress=report_progress,
     )
@@ -119,21 +123,21 @@ async def _compare_versions(
     identity: Identity,
     log: LogSummary,
     records: Sequence[VersionRecord],
-    read_manifest: Callable[[VersionRecord], Awaitable[Manifest]],
+    read_entry: Callable[[VersionRecord], Awaitable[SiteEntry]],
     *,
     versions: range,
     report_progress: ProgressCallback,
 ) -> SiteAuditReport:
     included_versions, uncovered_versions, discrepancies = [], [], []
     for index, record in enumerate(records, start=1):
-        manifest = await read_manifest(record)
-        digests = [receipt.digest for receipt in manifest.receipts if receipt.site_id == identity.site_id]
+        entry = await read_entry(record)
+        digests = [update.receipt.digest for update in entry.updates]
         if digests:
             included_versions.append(record.version)
         is_unlogged = len(digests) == 1 and digests[0] not in log.updates
         if is_unlogged and not log.covers_version(Position(record.epoch, record.version)):
             uncovered_versions.append(record.version)
-        elif discrepancy := compare_manifest(identity, manifest, log):
+        elif discrepancy := _compare_entry(identity, record, entry, log):
             discrepancies.append(f"version {record.version} {discrepancy}")
         report_progress("Manifests", index, len(records))
     return SiteAuditReport(
@@ -180,15 +184,16 @@ def summarize_log(records: Iterable[Record]) -> LogSummary:
     return log
 
 
-def compare_manifest(identity: Identity, manifest: Manifest, log: LogSummary) -> str | None:
-    """Describe how what `manifest` attributes to the site differs from what the site sent, if it does."""
-    site_id = identity.site_id
-    receipts = [receipt for receipt in manifest.receipts if receipt.site_id == site_id]
-    tasks = {*manifest.list_applied_tasks(site_id), *manifest.list_withheld_tasks(site_id)}
+def _compare_entry(
+    identity: Identity, record: VersionRecord, entry: SiteEntry, log: LogSummary
+) -> str | None:
+    """Describe how the site's `entry` in the version `record` differs from what the site sent, if it does."""
+    receipts = [update.receipt for update in entry.updates]
+    tasks = {*entry.head_weights, *entry.withheld_tasks}
     if len(receipts) > 1:
         return f"lists {len(receipts)} updates of this site"
     if not receipts:
-        if digest := log.acknowledged_rounds.get((manifest.epoch, manifest.round_number)):
+        if digest := log.acknowledged_rounds.get((record.epoch, record.round_number)):
             return f"omits the acknowledged update {digest}"
         return f"lists this site for the heads {sorted(tasks)} without an update" if tasks else None
     sent = log.updates.get(receipts[0].digest)
@@ -196,7 +201,7 @@ def compare_manifest(identity: Identity, manifest: Manifest, log: LogSummary) ->
         return f"lists update {receipts[0].digest}, which is not in the egress log. " + _describe_signer(
             identity, receipts[0]
         )
-    listed = (manifest.round_number, receipts[0].size, sorted(tasks))
+    listed = (record.round_number, receipts[0].size, sorted(tasks))
     logged = (sent.round_number, sent.size, sorted(sent.reports))
     return None if listed == logged else f"lists the round, size and tasks {listed}, but the log has {logged}"
 
@@ -217,8 +222,12 @@ def _describe_signer(identity: Identity, receipt: Receipt) -> str:
     return "This site's current key did not sign it"
 
 
-async def _fetch_manifest(client: SiteClient, record: VersionRecord) -> Manifest:
+async def _fetch_entry(client: SiteClient, record: VersionRecord) -> SiteEntry:
+    site_id = client.egress.identity.site_id
+    if record.header_hash:
+        response = await client.call_endpoint(GET_PROOF, ProofRequest(version=record.version))
+        return verify_entry(record, response.header, response.proof, site_id)
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "manifest"
         await client.download_manifest(record, path)
-        return decode(path.read_bytes(), Manifest)
+        return extract_entry(decode(path.read_bytes(), Manifest), site_id)

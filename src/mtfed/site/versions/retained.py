@@ -58,7 +58,7 @@ class RetainedVersion:
                 hashes = (hash_file(manifest), hash_file(snapshot))
         except FileNotFoundError:
             return False
-        return self.read_record() == record and hashes == (record.manifest_hash, record.model_hash)
+        return self.read_record() == record and hashes == (record.site_manifest_hash, record.model_hash)
 
     def read_contents(self) -> tuple[VersionRecord, Manifest, Model]:
         """Return the verified version. Raise `FileNotFoundError` if the directory is incomplete."""
@@ -66,7 +66,7 @@ class RetainedVersion:
         if record is None:
             raise FileNotFoundError(self.record_path)
         verify_stored_version(definition, record, self._state.read_trust().record)
-        manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
+        manifest = decode(_read_verified_file(self.manifest_path, record.site_manifest_hash), Manifest)
         snapshot = _read_verified_file(self.snapshot_path, record.model_hash)
         with contextlib.suppress(OSError):  # A read-only file system may refuse, and has nothing to flush.
             synchronize_path(self.directory)  # The record is visible before the site has flushed its name.
