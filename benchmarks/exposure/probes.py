@@ -18,7 +18,7 @@ VALIDATION_SUBJECT_COUNT = 12
 OUTLIER_STD_COUNT = 10
 _REPEATEDLY_ABSENT_RARE_SITE_COUNT = 3
 """With more, the rare task would miss its quorum."""
-_NON_MEMBER_COUNT = 1000
+NON_MEMBER_COUNT = 1000
 _REFERENCE_COUNT = 4000
 
 
@@ -27,6 +27,7 @@ class Probe:
     """A *target* is a positive, or the outlier of a regression. Subjects are rows of the population."""
 
     task: str
+    subject_count: int
     absence_count: int
     """In each cycle."""
     index: int
@@ -90,12 +91,13 @@ def add_probes(cohort: Cohort, probe_count: int, seed: int) -> tuple[dict[str, S
         sites[site_id] = SiteDataset(training, validation)
         probes[site_id] = Probe(
             task=task,
+            subject_count=subject_count,
             absence_count=absence_count,
             index=sum(shape[:2] == (task, absence_count) for shape in shapes[:number]),
             targets=targets,
             validation_targets=validation_targets,
         )
-    non_members = {task: take_rows(_NON_MEMBER_COUNT, task, 1) for task in TASKS}
+    non_members = {task: take_rows(NON_MEMBER_COUNT, task, 1) for task in TASKS}
     return sites, Design(
         population=test,
         probes=probes,

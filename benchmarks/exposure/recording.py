@@ -6,7 +6,7 @@ all absent probes but the one that it studies, so that their absences do not hid
 
 import multiprocessing
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -39,11 +39,13 @@ class RoundRecord:
     is_training: bool
     has_ended: bool
     base: Model
+    served: Model
     directives: dict[str, TrainingDirective]
     sums: Contribution
     """They include `absent`."""
     absent: dict[str, Contribution]
     committed_sums: Contribution
+    probe_statistics: dict[str, dict[str, TaskStatistics]]
 
 
 def record_cycles(
@@ -79,6 +81,8 @@ def record_cycles(
                 is_training=plan.code is not None,
                 has_ended=has_ended,
                 base=federation.model.trained,
+                served=replace(federation.model, challenger=None),
+                probe_statistics={site_id: contributions[site_id].tasks for site_id in probes},
                 directives={
                     probe.task: create_assignment(plan, site_id, seconds_remaining=0).directive
                     for site_id, probe in probes.items()
