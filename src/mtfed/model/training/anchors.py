@@ -43,9 +43,11 @@ class AnchorLoss:
             targets = task_loss.compute_means(torch.from_numpy(outputs[:, 0]))
             self._terms.append((task_loss, torch.tensor(base.heads[name]), targets))
 
-    def add_gradient(self, gradient: Tensor, embeddings: Tensor, rows: Rows) -> None:
-        """Add the loss's gradient with respect to the `embeddings` of `rows` to `gradient`."""
+    def compute_gradient(self, embeddings: Tensor, rows: Rows) -> Tensor:
+        """Return the loss's gradient with respect to the `embeddings` of `rows`."""
+        gradient = torch.zeros_like(embeddings)
         for task_loss, head, targets in self._terms:
             outputs = split_head(head).compute_output(embeddings)
             errors = task_loss.compute_gradients(outputs, targets[self._rows.searchsorted(rows)])
             gradient.addr_(errors, split_head(head).weights[0], alpha=self._weight / len(rows))
+        return gradient

@@ -9,8 +9,8 @@ from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.noise import derive_key
-from mtfed.model.training.rare_codes import TrainingFeatures
 from mtfed.model.training.sampling import RowSampler
+from mtfed.model.training.training_features import TrainingFeatures
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT

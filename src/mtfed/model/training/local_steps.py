@@ -105,27 +105,29 @@ def _train_encoder(
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
     )
+    typical_rows = features.select_typical_rows(rows[:PRECONDITIONER_ROW_COUNT])
     encoder.controls.dropout_rate = settings.dropout_rate
     with encoder.bind_subspace(cache.training_encoder, subspace):
         optimizer = LocalOptimizer(
             encoder,
             subspace,
-            features.gather_batch(rows[:PRECONDITIONER_ROW_COUNT]),
+            features.gather_batch(typical_rows),
             learning_rate=scale.local_fraction * settings.learning_rate,
             subject_count=scale.subject_count,
         )
         for draws in batches.steps:
-            outputs = encoder.embed(features.gather_batch(rows[draws]))
+            batch = features.gather_batch(rows[draws])
+            outputs, factors = encoder.embed(batch), features.compute_weight_factors(batch)[:, None]
             embeddings = outputs.detach().cpu()
-            gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
-            anchor_loss.add_gradient(gradient, embeddings, rows[draws])
+            gradient = heads.train_batch(embeddings, targets[draws], factors * weights[draws])
+            gradient += factors * anchor_loss.compute_gradient(embeddings, rows[draws])
             _propagate_gradient(outputs, gradient)
             optimizer.apply_gradients(heads.get_error_ratio())
             if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= context.inputs.deadline:
                 break
         noise_rms = 0.0
         if heads.has_noise:
-            outputs = encoder.embed(features.gather_batch(rows[:_NOISE_ROW_COUNT]))
+            outputs = encoder.embed(features.gather_batch(typical_rows[:_NOISE_ROW_COUNT]))
             _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
             key = context.inputs.derive_noise_key(
                 generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)

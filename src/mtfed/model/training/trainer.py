@@ -9,11 +9,11 @@ from mtfed.model.training.comparison_terms import compute_comparison_sums
 from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_path_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
-from mtfed.model.training.rare_codes import TrainingFeatures
 from mtfed.model.training.revisions import add_revision_flags
 from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
+from mtfed.model.training.training_features import TrainingFeatures
 from mtfed.model.training.validation import add_validation_statistics
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics

@@ -1,4 +1,4 @@
-"""Keeps the codes that few subjects have out of a delta. See journal/subject-exposure.md.
+"""Keeps rare codes and extreme rows from standing out of a delta. See journal/subject-exposure.md.
 
 The gradient of a code's weights is a sum over the subjects that have the code, and an observer can separate
 it by task. So a row trains a code only if enough subjects have it in each task that the row is labelled for.
@@ -20,6 +20,9 @@ CODE_MINIMUM_FRACTION = 0.25
 """A code needs this fraction of `minimum_subject_count` subjects, and at least two."""
 
 _BLOCK_ROW_COUNT = 4096
+_NORM_QUANTILE = 0.8
+_NORM_FACTOR = 1.5
+"""The limit of a row's norm is this multiple of that quantile over a task's subjects."""
 
 
 class TrainingFeatures:
@@ -33,7 +36,10 @@ class TrainingFeatures:
         self._encoder = encoder
         self._dataset = dataset
         code_minimum = max(math.ceil(CODE_MINIMUM_FRACTION * minimum_subject_count), 2)
-        subject_counts = _count_subjects(dataset) if minimum_subject_count > 1 else {}
+        subject_counts: dict[str, NDArray[np.intp]] = {}
+        self._norm_limit = math.inf
+        if minimum_subject_count > 1:
+            subject_counts, self._norm_limit = _survey_subjects(dataset)
         self._rare_codes = {
             task: is_rare
             for task, counts in subject_counts.items()
@@ -55,6 +61,20 @@ class TrainingFeatures:
         batch, is_rare = Batch.from_rows(features, device), self._mark_rare_entries(rows, features)
         return replace(batch, is_frozen=torch.from_numpy(is_rare).to(device)) if is_rare.any() else batch
 
+    def compute_weight_factors(self, batch: Batch) -> torch.Tensor:
+        """Return each row's factor on its loss, which is below 1 if the norm of its features is extreme.
+
+        It is inversely proportional to the squared norm, as a gradient through a gated unit grows with that.
+        """
+        squares = batch.channels.new_zeros(len(batch))
+        squares.index_add_(0, batch.row_indexes, batch.channels.square().sum(1))
+        return (squares.cpu() / self._norm_limit**2).clamp(min=1).reciprocal()
+
+    def select_typical_rows(self, rows: NDArray[np.intp]) -> NDArray[np.intp]:
+        """Return those of `rows` that have the highest weight factor, which is 1 unless all are extreme."""
+        factors = self.compute_weight_factors(self.gather_batch(rows)).numpy()
+        return rows[~(factors < factors.max())]
+
     def _mark_rare_entries(self, rows: NDArray[np.intp], features: SparseRows) -> NDArray[np.bool_]:
         result, entry_counts = np.zeros(len(features.codes), bool), np.diff(features.offsets)
         for task, is_rare in self._rare_codes.items():
@@ -64,19 +84,27 @@ class TrainingFeatures:
         return result
 
 
-def _count_subjects(dataset: Dataset) -> dict[str, NDArray[np.intp]]:
-    """Return each task's subject count by code. A subject's last row has every code of its earlier rows."""
+def _survey_subjects(dataset: Dataset) -> tuple[dict[str, NDArray[np.intp]], float]:
+    """Return each task's subject count by code, and the limit of a row's norm.
+
+    A subject's last row has every code of its earlier rows.
+    """
     newest_first = np.argsort(dataset.prediction_times, kind="stable")[::-1]
     is_last_row = np.zeros((len(dataset.labels), dataset.row_count), bool)
     for index, labels in enumerate(dataset.labels.values()):
         rows = newest_first[~np.isnan(labels[newest_first])]
         is_last_row[index, rows[np.unique(dataset.subject_ids[rows], return_index=True)[1]]] = True
     counts = np.zeros((len(dataset.labels), dataset.features.shape[1]), np.intp)
-    rows = np.flatnonzero(is_last_row.any(0))
+    rows, squares = np.flatnonzero(is_last_row.any(0)), np.zeros(dataset.row_count, np.float32)
     for start in range(0, len(rows), _BLOCK_ROW_COUNT):
         block = rows[start : start + _BLOCK_ROW_COUNT]
         features = gather_rows(dataset.features, block)
+        entry_squares = np.einsum("ij,ij->i", features.channels, features.channels)
+        squares[block] = np.bincount(features.row_indexes, entry_squares, len(block))
         for task_counts, is_counted in zip(counts, is_last_row[:, block], strict=True):
             codes = features.codes[is_counted.repeat(np.diff(features.offsets))]
             task_counts += np.bincount(codes, minlength=len(task_counts))
-    return dict(zip(dataset.labels, counts, strict=True))
+    task_squares = (squares[is_counted & (squares > 0)] for is_counted in is_last_row)
+    quantiles = [np.quantile(values, _NORM_QUANTILE) for values in task_squares if len(values)]
+    norm_limit = _NORM_FACTOR * math.sqrt(max(quantiles, default=math.inf))
+    return dict(zip(dataset.labels, counts, strict=True)), norm_limit
