@@ -21,6 +21,7 @@ from tests.model.training_setup import (
     create_trainer,
     define_federation,
     train_round,
+    train_rounds,
 )
 
 HEAD_SUBJECT_LIMIT = 4096
@@ -233,3 +234,37 @@ def test_the_encoders_noise_covers_directions_that_no_row_of_the_site_has(tmp_pa
     directions = np.linalg.svd(exact, full_matrices=False)[0][:, : len(TASKS)]
     assert np.linalg.norm(noise) > np.linalg.norm(exact) / 2
     assert np.linalg.norm(directions.T @ noise) < np.linalg.norm(noise) / 5
+
+
+def test_a_subject_with_many_rows_is_drawn_at_most_its_expected_number_of_times_rounded_up():
+    subject_ids = np.maximum(np.arange(2300) - 299, 0)[::-1]
+    sampler = RowSampler(dataclasses.replace(create_dataset(2300), subject_ids=subject_ids))
+    counts = [
+        (subject_ids[batches.sample.rows] == 0).sum()
+        for generator in np.random.default_rng(0).spawn(200)
+        for batches in [
+            sampler.draw_batches(
+                {"level": 1.0}, generator, step_count=4, minimum_batch_size=32, minimum_subject_count=0
+            )
+        ]
+    ]
+    assert set(counts) == {1, 2} and np.mean(counts) == pytest.approx(1024 * 3 / 2003, abs=0.1)
+
+
+@pytest.mark.parametrize("encoder", ["small", "Plain"])
+def test_a_subject_with_extreme_features_moves_the_encoder_no_more_than_an_ordinary_one(tmp_path, encoder):
+    definition, model = define_federation(tmp_path, encoder)
+    model = train_rounds(definition, create_trainer(definition), model, 2, names=("level",))
+    directive = create_directive(["level"], training={"dropout_rate": 0.0})
+
+    def compute_delta(factor, label):
+        dataset = create_dataset(300)
+        dataset.features[0] *= factor
+        dataset.labels["level"][0] = label
+        trainer = create_trainer(definition, SiteDataset.split_at(dataset, 300), minimum_subject_count=11)
+        return trainer.train_round(create_round(model, directive, is_masked=True)).coefficients
+
+    ordinary, extreme = (
+        np.linalg.norm(compute_delta(factor, 1) - compute_delta(factor, 0)) for factor in (1, 20)
+    )
+    assert extreme < 2 * ordinary

@@ -102,11 +102,14 @@ def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, uplo
 
 
 def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
-    limits = iter([RowLimits(), RowLimits(batch_size=96)])
-    monkeypatch.setattr(RowBudget, "select_limits", lambda *_: next(limits))
-    (full, _), (result, _) = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4)
+    def train_rounds(limits):
+        monkeypatch.setattr(RowBudget, "select_limits", lambda *_: limits)
+        rounds = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4, round_count=5)
+        return rounds[0][0], np.mean([result.coefficients for result, _ in rounds[1:]], axis=0)
+
+    (full, full_mean), (result, mean) = map(train_rounds, [RowLimits(), RowLimits(batch_size=96)])
     assert np.linalg.norm(result.coefficients) != np.linalg.norm(full.coefficients)
-    assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.5
+    assert np.corrcoef(mean, full_mean)[0, 1] > 0.65  # That of single deltas varies from 0.2 to 0.6.
     for task, terms in result.tasks.items():
         assert np.array_equal(terms["head"]["gradient"], full.tasks[task]["head"]["gradient"])
 

@@ -1,16 +1,17 @@
 """The weights of a site's labelled rows, and the rows that it draws in a round."""
 
+import itertools
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
-from mtfed.data.labels.classes import split_classes
+from mtfed.model.training.subject_index import LabelClass, SubjectIndex
+from mtfed.model.training.subject_index import Rows as Rows
 from mtfed.protocol.learning import TrainingSettings
 
 SUBJECT_WEIGHT_FACTOR = 3
@@ -32,8 +33,6 @@ _RARE_CLASS_SUBJECT_COUNT = 128
 """A reduced head sample keeps about this many subjects of each class, or all that the class has."""
 _MINIMUM_TASK_SHARE = 0.05
 """A task's rows are drawn as if it had at least this fraction of the loss weights."""
-
-Rows = NDArray[np.intp]
 
 
 @dataclass(frozen=True)
@@ -88,32 +87,15 @@ def compute_head_subject_limit(parameter_count: int) -> int:
 
 def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:
     """Return weights that add up to 1, for rows whose subjects are numbered from 0 without a gap."""
-    row_counts = np.bincount(subject_indexes)
-    limit = SUBJECT_WEIGHT_FACTOR * np.quantile(row_counts, 0.5, method="lower")
+    return _weigh_subject_rows(np.bincount(subject_indexes))[subject_indexes]
+
+
+def _weigh_subject_rows(row_counts: NDArray[np.integer]) -> NDArray[np.float64]:
+    """Return the weight of one row of each subject. Those of all rows add up to 1."""
+    limit = SUBJECT_WEIGHT_FACTOR * np.quantile(row_counts[row_counts > 0], 0.5, method="lower")
     subject_weights = np.minimum(row_counts, limit)
-    weights: NDArray[np.float64] = (subject_weights / subject_weights.sum() / row_counts)[subject_indexes]
+    weights: NDArray[np.float64] = subject_weights / subject_weights.sum() / row_counts.clip(min=1)
     return weights
-
-
-class LabelClass:
-    """The rows of one of `split_classes`, grouped by subject."""
-
-    def __init__(self, rows: Rows, subject_ids: NDArray[np.int64]) -> None:
-        self.rows = rows[np.argsort(subject_ids[rows], kind="stable")]
-        _, self._starts, self._row_counts = np.unique(
-            subject_ids[self.rows], return_index=True, return_counts=True
-        )
-        self.subject_count = len(self._starts)
-
-    def draw_subjects(self, count: int, generator: np.random.Generator) -> tuple[Rows, NDArray[np.float64]]:
-        """Return one row each of `count` distinct subjects, and that probability for each of `self.rows`."""
-        subjects = generator.choice(self.subject_count, count, replace=False)
-        rows = self.rows[self._starts[subjects] + generator.integers(self._row_counts[subjects])]
-        return rows, np.repeat(count / self.subject_count / self._row_counts, self._row_counts)
-
-    def reduce_rows(self, function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
-        """Reduce `values`, which has an entry for each row of the dataset, to one for each subject."""
-        return function.reduceat(values[self.rows], self._starts)
 
 
 class RowSampler:
@@ -124,30 +106,34 @@ class RowSampler:
 
     def __init__(self, dataset: Dataset, head_subject_limit: int = MAXIMUM_HEAD_SUBJECT_COUNT) -> None:
         self.dataset = dataset
-        self._subject_indexes = np.unique(dataset.subject_ids, return_inverse=True)[1]
+        self.index = index = SubjectIndex(dataset)
         self._head_subject_limit = head_subject_limit
-        self.subject_counts: dict[str, int] = {}
+        self.classes = {task: classes for task in dataset.labels if (classes := index.split_classes(task))}
         """It has the tasks with at least one label."""
-        self.classes: dict[str, list[LabelClass]] = {}
-        self._weights: dict[str, Vector] = {}
-        for task, labels in dataset.labels.items():
-            if len(rows := np.flatnonzero(~np.isnan(labels))):
-                subjects, subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)
-                self.subject_counts[task] = len(subjects)
-                self.classes[task] = [
-                    LabelClass(part, dataset.subject_ids) for part in split_classes(labels) if len(part)
-                ]
-                self._weights[task] = np.zeros(dataset.row_count, np.float32)
-                self._weights[task][rows] = compute_row_weights(subject_indexes)
+        self.row_counts = {
+            task: sum((label_class.row_counts for label_class in classes[1:]), classes[0].row_counts)
+            for task, classes in self.classes.items()
+        }
+        """Each subject's labelled rows."""
+        self.subject_counts = {
+            task: int(np.count_nonzero(counts)) for task, counts in self.row_counts.items()
+        }
+        self._row_weights = {task: _weigh_subject_rows(counts) for task, counts in self.row_counts.items()}
+        self._weight_products: dict[tuple[str, str], float] = {}
+        """For two tasks, the sum over the rows of their weights' product."""
+        is_labelled = {task: ~np.isnan(dataset.labels[task]) for task in self.classes}
+        for first, second in itertools.combinations_with_replacement(self.classes, 2):
+            counts = index.count_rows(is_labelled[first] & is_labelled[second])
+            product = float(self._row_weights[first] * self._row_weights[second] @ counts)
+            self._weight_products[first, second] = self._weight_products[second, first] = product
 
     def get_row_ratio(self, task: str) -> float:
-        return sum(len(label_class.rows) for label_class in self.classes[task]) / self.subject_counts[task]
+        return sum(label_class.row_count for label_class in self.classes[task]) / self.subject_counts[task]
 
     def estimate_head_row_count(self) -> float:
         """Return the approximate size of a whole head sample for all tasks."""
-        subject_count = self._subject_indexes.max() + 1
-        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * subject_count)
-        return float(min(self._head_subject_limit / subject_count, 1) * row_count)
+        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * len(self.index))
+        return min(self._head_subject_limit / len(self.index), 1) * row_count
 
     def compute_expansion_factor(self, task: str, fraction: float = 1.0) -> float:
         """Return how many of the task's subjects one subject of a head sample stands for, at most.
@@ -172,32 +158,32 @@ class RowSampler:
         reduces the sample. The weights are divided by `compute_expansion_factor`, because the bound on a
         subject's term would clip larger ones.
         """
-        subject_draws = generator.random(self.dataset.row_count)[self._subject_indexes]
-        row_draws = generator.random(len(subject_draws))
+        subject_draws, row_key = generator.random(len(self.index)), generator.integers(2**64, dtype=np.uint64)
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
-            row_ratio = row_ratio or self.get_row_ratio(task)
-            factor = self.compute_expansion_factor(task, fraction)
+            factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
-            inclusions, is_drawn = np.zeros(self.dataset.row_count), np.zeros(self.dataset.row_count, bool)
             for label_class in self.classes[task]:
-                rows, probability = label_class.rows, min(row_budget / len(label_class.rows), 1)
+                probability = min(row_budget / label_class.row_count, 1)
                 subject_fraction = min(
                     max(1 / factor, _RARE_CLASS_SUBJECT_COUNT / label_class.subject_count), 1
                 )
-                is_drawn[rows] = (subject_draws[rows] < subject_fraction) & (row_draws[rows] < probability)
-                inclusions[rows] = inclusion = subject_fraction * probability
+                subjects = np.flatnonzero((subject_draws < subject_fraction) & (label_class.row_counts > 0))
+                rows = self.index.list_rows(subjects)[0]
+                rows = rows[label_class.contains_rows(rows)]
+                rows = rows[_hash_rows(rows, row_key) < probability]
+                inclusions = np.full(len(rows), inclusion := subject_fraction * probability)
                 if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
-                    added_rows, added_probabilities = label_class.draw_subjects(count, generator)
-                    is_drawn[added_rows] = True
-                    inclusions[rows] += (1 - inclusion) * added_probabilities
-            rows = np.flatnonzero(is_drawn)
-            selections.append((rows, 1 / (factor * row_ratio * inclusions[rows])))
+                    rows = np.union1d(rows, label_class.draw_subjects(count, generator))
+                    inclusions = inclusion + (1 - inclusion) * label_class.compute_probabilities(count, rows)
+                parts.append(rows)
+                weights.append(1 / (factor * (row_ratio or self.get_row_ratio(task)) * inclusions))
+            selections.append((np.concatenate(parts), np.concatenate(weights)))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
-        for index, (rows, weights) in enumerate(selections):
-            sample.weights[all_rows.searchsorted(rows), index] = weights
+        for index, (rows, row_weights) in enumerate(selections):
+            sample.weights[all_rows.searchsorted(rows), index] = row_weights
         return sample
 
     def draw_batches(
@@ -212,11 +198,14 @@ class RowSampler:
     ) -> Batches:
         """Draw the rows of all steps, in proportion to their weight in the loss."""
         total_weight = math.fsum(loss_weights.values()) or 1.0
-        probabilities = np.zeros(self.dataset.row_count, np.float32)
-        for task, weight in loss_weights.items():
-            probabilities += max(weight / total_weight, _MINIMUM_TASK_SHARE) * self._weights[task]
-        probabilities /= probabilities.sum()
-        effective_row_count = 1 / float(probabilities @ probabilities)
+        shares = {
+            task: max(weight / total_weight, _MINIMUM_TASK_SHARE) for task, weight in loss_weights.items()
+        }
+        shares = {task: share / math.fsum(shares.values()) for task, share in shares.items()}
+        effective_row_count = 1 / math.fsum(
+            shares[first] * shares[second] * self._weight_products[first, second]
+            for first, second in itertools.product(shares, repeat=2)
+        )
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
         batch_size = int(min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size, batch_size_limit))
         requirements = [
@@ -224,15 +213,12 @@ class RowSampler:
             for task in (loss_weights if minimum_subject_count else ())
             for label_class in self.classes[task]
         ]
-        sample = self._draw_sample(
-            loss_weights, requirements, probabilities, step_count * batch_size, generator
-        )
-        first_draws = np.full(self.dataset.row_count, len(sample.rows))
-        np.minimum.at(first_draws, sample.rows, np.arange(len(sample.rows)))
-        required_draw_counts = [
-            int(np.sort(label_class.reduce_rows(np.minimum, first_draws))[count - 1]) + 1
-            for label_class, count in requirements
-        ]
+        sample = self._draw_sample(shares, requirements, step_count * batch_size, generator)
+        subject_ids, required_draw_counts = self.dataset.subject_ids[sample.rows], []
+        for label_class, count in requirements:
+            draws = np.flatnonzero(label_class.contains_rows(sample.rows))
+            first_draws = np.sort(draws[np.unique(subject_ids[draws], return_index=True)[1]])
+            required_draw_counts.append(int(first_draws[count - 1]) + 1)
         return Batches(
             Sample(sample.rows, step_count * sample.weights),
             steps=np.array_split(np.arange(len(sample.rows)), step_count),
@@ -241,33 +227,68 @@ class RowSampler:
 
     def _draw_sample(
         self,
-        tasks: Collection[str],
-        requirements: Iterable[tuple[LabelClass, int]],
-        probabilities: Vector,
+        shares: Mapping[str, float],
+        requirements: Sequence[tuple[LabelClass, int]],
         draw_count: int,
         generator: np.random.Generator,
     ) -> Sample:
-        """Draw by `probabilities`, and add subjects of each class that could otherwise have too few.
+        """Draw by the tasks' `shares`, and add subjects of each class that could otherwise have too few.
 
         The additions do not depend on the other draws, so dividing by the expected counts leaves no bias.
         """
-        draws = [_draw_systematically(probabilities, draw_count, generator)]
-        expected_counts = draw_count * probabilities
-        is_certain = expected_counts > 1.001  # The margin covers float32 rounding.
-        for label_class, count in requirements:
-            if label_class.reduce_rows(np.logical_or, is_certain).sum() < count:
-                rows, row_probabilities = label_class.draw_subjects(count, generator)
-                draws.append(rows)
-                expected_counts[label_class.rows] += row_probabilities
+        share_vector = np.array(list(shares.values()))
+        draws = [self._draw_systematically(shares, draw_count, generator)]
+        # Every row with an expected count above 1 is among the draws. The margin covers rounding.
+        certain_rows = draws[0][draw_count * self._weigh_rows(shares, draws[0]) @ share_vector > 1.001]
+        additions = [
+            (label_class, count)
+            for label_class, count in requirements
+            if len(np.unique(self.dataset.subject_ids[certain_rows[label_class.contains_rows(certain_rows)]]))
+            < count
+        ]
+        draws += [label_class.draw_subjects(count, generator) for label_class, count in additions]
         rows = generator.permutation(np.concatenate(draws))
-        weights = np.stack([self._weights[task][rows] for task in tasks], axis=1)
-        return Sample(rows, weights / expected_counts[rows, None])
+        weights = self._weigh_rows(shares, rows)
+        expected_counts = draw_count * weights @ share_vector
+        for label_class, count in additions:
+            expected_counts += label_class.compute_probabilities(count, rows)
+        return Sample(rows, (weights / expected_counts[:, None]).astype(np.float32))
+
+    def _draw_systematically(
+        self, shares: Mapping[str, float], draw_count: int, generator: np.random.Generator
+    ) -> Rows:
+        """The number of draws of each subject, and of each row, is its expected number, rounded randomly."""
+        weights = np.zeros(len(self.index))
+        for task, share in shares.items():
+            weights += share * self._row_weights[task] * self.row_counts[task]
+        subjects = generator.permutation(np.flatnonzero(weights))
+        boundaries = weights[subjects].cumsum()
+        points = (np.arange(draw_count) + generator.random()) * (boundaries[-1] / draw_count)
+        positions = boundaries[:-1].searchsorted(points)
+        remainders = boundaries[positions] - points
+        positions, subject_numbers = np.unique(positions, return_inverse=True)
+        rows, numbers = self.index.list_rows(subjects[positions])
+        row_weights = self._weigh_rows(shares, rows) @ np.array(list(shares.values()))
+        order = np.flatnonzero(row_weights)
+        order = order[np.lexsort((generator.random(len(order)), numbers[order]))]
+        first, stop = (numbers[order].searchsorted(subject_numbers + offset) for offset in (0, 1))
+        boundaries = row_weights[order].cumsum()
+        draws: Rows = rows[
+            order[boundaries.searchsorted(boundaries[stop - 1] - remainders).clip(first, stop - 1)]
+        ]
+        return draws
+
+    def _weigh_rows(self, tasks: Collection[str], rows: Rows) -> NDArray[np.float64]:
+        """Return `[len(rows), len(tasks)]`."""
+        subjects, labels = self.index.find_subjects(rows), self.dataset.labels
+        return np.stack(
+            [self._row_weights[task][subjects] * ~np.isnan(labels[task][rows]) for task in tasks], 1
+        )
 
 
-def _draw_systematically(weights: Vector, draw_count: int, generator: np.random.Generator) -> Rows:
-    """Return rows in random order. The number of draws of each is its expected number, rounded randomly."""
-    rows = generator.permutation(np.flatnonzero(weights))
-    boundaries = weights[rows].cumsum(dtype=np.float64)
-    points = (generator.permutation(draw_count) + generator.random()) * (boundaries[-1] / draw_count)
-    draws: Rows = rows[boundaries[:-1].searchsorted(points)]
-    return draws
+def _hash_rows(rows: Rows, key: np.uint64) -> NDArray[np.float64]:
+    """Return a uniform number for each row that all tasks share, so that they draw the same rows."""
+    values = rows.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + key
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):  # SplitMix64.
+        values = (values ^ values >> np.uint64(shift)) * np.uint64(multiplier)
+    return values / 2.0**64

@@ -73,7 +73,7 @@ class TrainingFeatures:
     def select_typical_rows(self, rows: NDArray[np.intp]) -> NDArray[np.intp]:
         """Return those of `rows` that have the highest weight factor, which is 1 unless all are extreme."""
         factors = self.compute_weight_factors(self.gather_batch(rows)).numpy()
-        return rows[~(factors < factors.max())]
+        return rows[np.flatnonzero(~(factors < factors.max()))]
 
     def _mark_rare_entries(self, rows: NDArray[np.intp], features: SparseRows) -> NDArray[np.bool_]:
         result, entry_counts = np.zeros(len(features.codes), bool), np.diff(features.offsets)
