@@ -76,3 +76,10 @@ def state_rules(directory, **lines):
     (path := directory / RULES_FILE).parent.mkdir(parents=True, exist_ok=True)
     write_rules(path, replace(read_rules(path) or DataRules(), stated=StatedRules(**lines)))
     return directory
+
+
+def list_events(directory, code=None):
+    """List the subject, the time at which it is known, the code and the value of each event."""
+    events = read_events(directory).filter(pl.col("code") == code if code else True)
+    columns = ["subject_id", "time", "code", "numeric_value"]
+    return events.select(columns).sort(columns).rows()

@@ -1,4 +1,4 @@
-"""`mtfed data import`: converting CSV and Parquet exports to MEDS."""
+"""`mtfed data import`: converting tables and OMOP and FHIR exports to MEDS."""
 
 import os
 from pathlib import Path
@@ -24,9 +24,13 @@ def import_data(
         list[Path] | None,
         typer.Argument(
             help="CSV or Parquet files with columns subject_id, time, code, and optionally "
-            "numeric_value and unit."
+            "numeric_value and unit. With --format, the directory of an export."
         ),
     ] = None,
+    source_format: Annotated[
+        Literal["table", "omop", "fhir"],
+        typer.Option("--format", help="Read OMOP CDM 5.3 or 5.4 tables, or a FHIR R4 bulk export."),
+    ] = "table",
     labels: Annotated[
         list[str] | None,
         typer.Option(
@@ -104,7 +108,7 @@ def import_data(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Convert CSV or Parquet exports of events and labels to a MEDS directory."""
+    """Convert CSV or Parquet tables of events and labels, or an OMOP or FHIR export, to a MEDS directory."""
     from mtfed.data.importing.importer import import_csv
 
     if not (events or (append and (labels or mapping))):
@@ -119,6 +123,7 @@ def import_data(
             raise typer.BadParameter(message, param_hint="--status")
     options = ImportOptions(
         is_append=append,
+        source_format=source_format,
         encoding=encoding,
         date_order=date_order,
         number_format=number_format,
@@ -162,6 +167,9 @@ def _parse_label_source(entry: str) -> LabelSource:
 
 def _print_import_summary(summary: ImportSummary) -> None:
     for file in summary.files:
+        if not (file.imported_row_count or file.empty_row_count or file.diagnostics):
+            print_line(f"{file.path}: no rows to import")
+            continue
         print_line(f"{file.path}: {file.imported_row_count:,} rows imported, {file.empty_row_count:,} empty")
         if file.column_roles:
             roles = ", ".join(f"{name!r} as {role}" for name, role in file.column_roles.items())

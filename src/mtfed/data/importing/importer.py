@@ -6,6 +6,7 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
+from mtfed.data.importing.encounters import apply_encounter_times
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.event_merge import EventMerger
 from mtfed.data.importing.history import ImportHistory
@@ -26,8 +27,10 @@ from mtfed.data.rules.selection import read_directory_rules
 from mtfed.data.rules.times import IS_PERIOD, convert_local_times
 from mtfed.data.rules.zones import HospitalZones, format_offset
 from mtfed.data.sources.event_files import UNIT_SCHEMA, EventFiles
+from mtfed.data.sources.fhir.export import iterate_fhir_tables
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.label_files import LabelFiles
+from mtfed.data.sources.omop.export import iterate_omop_tables
 from mtfed.data.sources.roles import merge_header_rules
 from mtfed.data.sources.time_columns import OffsetCheck
 from mtfed.data.store.batch_writer import BatchWriter
@@ -38,6 +41,8 @@ from mtfed.data.store.updates import Update, stage_update
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
+_EXPORT_READERS = {"omop": iterate_omop_tables, "fhir": iterate_fhir_tables}
+
 
 def import_csv(
     event_paths: Sequence[Path],
@@ -47,7 +52,7 @@ def import_csv(
     options: ImportOptions | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> ImportSummary:
-    """Write or extend a MEDS directory from CSV or Parquet files. After an error, its data is unchanged."""
+    """Write or extend a MEDS directory from tables or exports. After an error, its data is unchanged."""
     options = options or ImportOptions()
     if options.is_append:
         migrate_directory(output_directory)
@@ -82,12 +87,22 @@ def _stage_import(
     task_names = [path.name for path in layout.list_task_directories(directory)]
     events, labels = EventFiles(context), LabelFiles(context, task_names)
     files = [labels.read_file(source) for source in label_sources]  # Smaller, so their errors come early.
-    files += [events.read_file(path) for path in event_paths]
+    for path in event_paths:
+        if options.source_format == "table":
+            files.append(events.read_file(path))
+        elif not path.is_dir():
+            raise DataError(
+                f"{path} is no directory; with --format {options.source_format}, pass an export's"
+            )
+        else:
+            files += map(
+                events.read_table, _EXPORT_READERS[options.source_format](path, context, writer, warnings)
+            )
     if not (shards.index.height or events.codes.len()):
         raise DataError(f"{directory} has no events yet, so the import needs an event file with rows")
     stored_units = read_stored_units(writer, shards)
     events.resolve_liters(stored_units.iter_rows())
-    warnings += check_units(stored_units, events.units, mapping)
+    warnings += check_units(stored_units, events.units, mapping, is_table=options.source_format == "table")
     subjects = resolve_subjects(
         update, shards, task_names, context.files, events.files, options.similar_identifiers
     )
@@ -103,7 +118,7 @@ def _stage_import(
     merger = EventMerger(describer, history, options.dated_results)
 
     def merge_events(stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
-        survey.observe_events(rows)
+        survey.observe_events(rows := apply_encounter_times(stored, rows, history))
         return merger.merge_rows(stored, rows)
 
     def iterate_events() -> Iterator[pl.DataFrame]:

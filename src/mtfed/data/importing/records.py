@@ -12,6 +12,8 @@ from mtfed.data.store.batches import ChangeCounts
 class ImportOptions:
     is_append: bool = False
     """Whether the output directory may hold a dataset, to which the files are added."""
+    source_format: Literal["table", "omop", "fhir"] = "table"
+    """With a standard's name, each path of events is the directory of an export."""
     encoding: str = "utf-8"
     date_order: str | None = None
     """One of `DATE_ORDERS`. Needed only if no cell of a file settles it, like `number_format`."""

@@ -40,10 +40,12 @@ def read_stored_units(writer: BatchWriter, shards: ShardSet) -> pl.DataFrame:
     return units.sort("code", "unit")
 
 
-def check_units(stored: pl.DataFrame, imported: pl.DataFrame, mapping: CodeMapping) -> list[str]:
+def check_units(
+    stored: pl.DataFrame, imported: pl.DataFrame, mapping: CodeMapping, *, is_table: bool
+) -> list[str]:
     """Return a warning for the codes with several units, or raise `DataError` if a model needs such a code.
 
-    The import has no schema. It needs the codes that the mapping names, and at least one of its own.
+    The import has no schema. It needs the codes that the mapping names, and at least one of a table's own.
     `imported` also has each unit's first `location`.
     """
     codes = pl.concat([stored["code"], imported["code"]]).unique()
@@ -69,7 +71,7 @@ def check_units(stored: pl.DataFrame, imported: pl.DataFrame, mapping: CodeMappi
             )
         )
     }
-    is_unusable = conflicts.keys() >= imported_codes
+    is_unusable = is_table and conflicts.keys() >= imported_codes
     if errors := [conflict for key, conflict in conflicts.items() if is_unusable or key in mapped_codes]:
         raise DataError(
             f"{_join_conflicts(errors)}. Pass {_ADVICE}. If the column holds wards, pass --rename COLUMN="

@@ -12,7 +12,8 @@ from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.event_parser import FLAG_OR_LITERS, HAS_NUMBER, EventParser
 from mtfed.data.sources.files import SourceContext, SourceFile, format_path
 from mtfed.data.sources.roles import ColumnRoles
-from mtfed.data.sources.tables import open_source_table
+from mtfed.data.sources.standard.table import ENCOUNTER_ID, ENCOUNTER_RULE, REPORT_CODE
+from mtfed.data.sources.tables import SourceTable, open_source_table
 from mtfed.data.sources.time_columns import select_instant, select_local_time
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
@@ -21,10 +22,11 @@ UNIT_SCHEMA = pl.Schema({"code": pl.String, "unit": pl.String})
 
 _PLAIN_NUMBER = r"^[-+]?(?:\d+(?:[.,]\d*)?|[.,]\d+)$"
 _VALUE, _TEXT = pl.col("value"), pl.col("text")
+_ENCOUNTER_COLUMNS = f"^(?:{ENCOUNTER_ID}|{ENCOUNTER_RULE})$"
 _STAGED_COLUMNS = (
     *("line", "identifier", "subject_id", "name", "value", "text", "unit", "status", "modifier", "result_id"),
     *("number_0", "number_1", "is_plain", r"^(?:time|known\d+)_(?:0|1|offset|kind)$", "time_has_century"),
-    *("has_end_time", "has_retraction_column"),
+    *("has_end_time", "has_retraction_column", _ENCOUNTER_COLUMNS),
 )
 
 
@@ -43,20 +45,23 @@ class EventFiles:
         options = self._context.options
         required_columns = ["subject_id", "time"] + ([] if options.is_wide else ["code"])
         with open_source_table(path, required_columns, self._roles, options) as table:
-            layout = EventLayout(table)
-            self.files.append(file := SourceFile(self._context, table, layout.value_indexes))
-            parser = EventParser(self._context, table, layout, file)
-            for cells in table.iterate_frames(layout.used_indexes, layout.other_indexes):
-                frame = parser.parse_frame(cells)
-                self._observe_codes(file, frame)
-                file.stage_frame(frame.select(_STAGED_COLUMNS))
-            file.finish_reading()
-            parser.raise_questions()
-        summary = file.summary
-        summary.unused_columns = [table.header[index] for index in layout.other_indexes]
+            summary = self.read_table(table)
         if not summary.imported_row_count and (summary.diagnostics or not options.is_append):
             raise DataError(f"{path} has no row with a subject_id and a code")
         return summary
+
+    def read_table(self, table: SourceTable) -> FileSummary:
+        layout = EventLayout(table)
+        self.files.append(file := SourceFile(self._context, table, layout.value_indexes))
+        parser = EventParser(self._context, table, layout, file)
+        for cells in table.iterate_frames(layout.used_indexes, layout.other_indexes):
+            frame = parser.parse_frame(cells)
+            self._observe_codes(file, frame.remove(name=REPORT_CODE))
+            file.stage_frame(frame.select(_STAGED_COLUMNS))
+        file.finish_reading()
+        parser.raise_questions()
+        file.summary.unused_columns = [table.header[index] for index in layout.other_indexes]
+        return file.summary
 
     def resolve_liters(self, stored_units: Iterable[tuple[str, str]]) -> None:
         """Read `1.5 L` as liters if the code has other volumes. `stored_units` are pairs of code and unit."""
@@ -88,6 +93,7 @@ class EventFiles:
                     "result_id",
                     "has_end_time",
                     "has_retraction_column",
+                    _ENCOUNTER_COLUMNS,
                     *_select_known_time(frame, order_index),
                     code="name",
                     local_time=select_local_time("time", order_index),

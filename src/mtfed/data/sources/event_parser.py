@@ -9,6 +9,7 @@ from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.questions import ColumnQuestions, format_answer
 from mtfed.data.sources.roles import lacks_end_column
+from mtfed.data.sources.standard.table import ENCOUNTER_RULE, StandardTable
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import select_local_time
 from mtfed.data.store.facts import NO_TIME, PERIOD_LENGTHS, is_birth
@@ -47,7 +48,9 @@ class EventParser:
             for index, entry in enumerate((layout.known_times | layout.end_times).items())
         }
         self._end_prefixes = list(self._time_columns)[len(layout.known_times) :]
-        self._status_names = [table.header[index] for index in table.find_columns("status")]
+        indexes = [] if isinstance(table, StandardTable) else table.find_columns("status")
+        self._status_names = [table.header[index] for index in indexes]
+        """The columns whose statuses may be unknown. A standard has defined its own."""
         self._unknown_statuses: dict[str, set[str]] = {}
         self._dummy_dates = DummyDateCheck(table, is_enabled=not context.options.time_unit)
 
@@ -155,12 +158,22 @@ class EventParser:
 
     def _record_remarks(self, frame: pl.DataFrame) -> None:
         time, kind, is_birth_row = select_local_time("time", 0), pl.col("time_kind"), is_birth(pl.col("name"))
-        frame = frame.select(
-            "line", "name", "value", "time", "status", "is_excluded", "number_0", "number_1", "^time_.*$"
+        has_encounter = pl.col(ENCOUNTER_RULE).is_not_null() if ENCOUNTER_RULE in frame else pl.lit(False)
+        names = (
+            "line",
+            "name",
+            "value",
+            "time",
+            "status",
+            "is_excluded",
+            "number_0",
+            "number_1",
+            "^time_.*$",
         )
+        frame = frame.select(*names, has_encounter=has_encounter)
         is_valued = pl.col("name").is_in(frame.filter(HAS_NUMBER)["name"].unique().implode())
         remarks = (
-            ("no time, imported as static", kind == NO_TIME, "name"),
+            ("no time, imported as static", (kind == NO_TIME) & ~pl.col("has_encounter"), "name"),
             (
                 "no time of day, read as the end of that day",
                 kind.is_in(list(PERIOD_LENGTHS)) & ~is_birth_row,

@@ -1,0 +1,1 @@
+"""Reading a FHIR R4 bulk export."""

@@ -1,0 +1,129 @@
+"""Reading the resources of NDJSON files, and the medications that they refer to."""
+
+import contextlib
+import gzip
+import re
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import polars as pl
+
+from mtfed.data.meds.parquet import read_table
+from mtfed.data.sources.fhir import resources
+from mtfed.data.sources.fhir.codings import get_target_id, list_codes
+from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.protocol.base import T
+from mtfed.protocol.errors import DataError
+
+MEDICATIONS_FILE = "metadata/fhir_medications.parquet"
+
+_SUFFIX = re.compile(r"\.(?:ndjson|jsonl)(?:\.gz)?$")
+_MEDICATION_SCHEMA = pl.Schema({"medication_id": pl.String, "code": pl.String})
+
+
+def list_resource_files(directory: Path) -> list[Path]:
+    paths = (path for path in directory.rglob("[!.]*") if _SUFFIX.search(path.name.lower()))
+    return sorted(filter(Path.is_file, paths))
+
+
+def decode_resource(content: bytes | msgspec.Raw, resource_type: type[T]) -> T:
+    return msgspec.json.decode(content, type=resource_type, strict=False)
+
+
+class ResourceFile:
+    def __init__(self, path: Path) -> None:
+        self.path, self.line_number = path, 0
+        self.measure_progress: Callable[[], tuple[int, int] | None] = lambda: None
+
+    @contextlib.contextmanager
+    def translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (msgspec.DecodeError, ValueError) as error:
+            raise DataError(
+                f"{self.path}, line {self.line_number} is no FHIR R4 resource: {error}"
+            ) from error
+        except (EOFError, OSError, zlib.error) as error:
+            raise DataError(f"cannot read {self.path}: {error}") from error
+
+    def iterate_resources(self, marker: bytes = b"") -> Iterator[tuple[resources.Header, bytes]]:
+        """Yield the resources in the lines that contain `marker`. A bundle's entries precede it."""
+        with self.path.open("rb") as file:
+            self.measure_progress = lambda: None if file.closed else (file.tell(), self.path.stat().st_size)
+            lines = gzip.GzipFile(fileobj=file) if self.path.suffix.lower() == ".gz" else file
+            for self.line_number, line in enumerate(lines, 1):
+                if marker in line and not line.isspace():
+                    content = line.removeprefix(b"\xef\xbb\xbf")
+                    header = decode_resource(content, resources.Header)
+                    if header.resource_type == "Bundle":
+                        yield from _iterate_entries(decode_resource(content, resources.Bundle))
+                    yield header, content
+
+
+def _iterate_entries(bundle: resources.Bundle) -> Iterator[tuple[resources.Header, bytes]]:
+    """Within a bundle, a reference may be an entry's `fullUrl`, which need not contain its `id`."""
+    entries = [
+        (entry.full_url, decode_resource(entry.resource, resources.Header), bytes(entry.resource))
+        for entry in bundle.entry
+        if entry.resource
+    ]
+    for url, header, _ in entries:
+        header.id = header.id or url.rpartition(":")[2]
+    names = {url.encode(): f"{header.resource_type}/{header.id}".encode() for url, header, _ in entries}
+    for _, header, content in entries:
+        yield header, re.sub(rb'urn:uuid:[^"]+', lambda match: names.get(match[0], match[0]), content)
+
+
+class Medications:
+    """The codes of the Medication resources. A directory keeps them, because later exports omit them."""
+
+    def __init__(self, writer: BatchWriter, paths: Sequence[Path]) -> None:
+        self._resources: dict[str, resources.Medication] = {}
+        for file in map(ResourceFile, paths):
+            with file.translate_errors():
+                for header, content in file.iterate_resources(b'"Medication"'):
+                    if header.resource_type == "Medication":
+                        self._resources[header.id] = decode_resource(content, resources.Medication)
+        self._codes: dict[str, list[str]] = {}
+        if path := writer.update.find_file(MEDICATIONS_FILE):
+            self._codes = dict(read_table(path, _MEDICATION_SCHEMA).group_by("medication_id").all().rows())
+        added = {
+            key: self._list_codes(item) for key, item in self._resources.items() if key not in self._codes
+        }
+        self._codes |= added
+        rows = [(key, code) for key, codes in added.items() for code in codes]
+        writer.extend_table(
+            MEDICATIONS_FILE, pl.DataFrame(rows, _MEDICATION_SCHEMA, orient="row"), ["medication_id"]
+        )
+
+    def find_codes(self, use: resources.MedicationUse) -> list[str]:
+        """An unknown medication has its displayed name, or else an empty code."""
+        if (reference := use.medication_reference) is None:
+            return list_codes(use.medication_codeable_concept)
+        if reference.reference.startswith("#"):
+            items = (
+                item
+                for item in use.contained
+                if decode_resource(item, resources.Header).id == reference.reference[1:]
+            )
+            codes = [
+                code
+                for item in items
+                for code in self._list_codes(decode_resource(item, resources.Medication))
+            ]
+        else:
+            codes = self._codes.get(get_target_id(reference, "Medication"), [])
+        return codes or list_codes(resources.Concept(text=reference.display)) or [""]
+
+    def _list_codes(self, medication: resources.Medication) -> list[str]:
+        """A mixture without a code has those of its ingredients."""
+        codes = []
+        for ingredient in medication.ingredient:
+            key = get_target_id(ingredient.item_reference, "Medication")
+            item = self._resources.get(key)
+            codes += list_codes(item.code if item else ingredient.item_codeable_concept) or self._codes.get(
+                key, []
+            )
+        return list_codes(medication.code) or list(dict.fromkeys(codes))

@@ -1,0 +1,78 @@
+"""The code of each OMOP concept. A directory keeps them, so that a nightly export needs no vocabulary."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.importing.records import ImportOptions
+from mtfed.data.meds.parquet import read_table
+from mtfed.data.sources.omop.common_concepts import COMMON_CONCEPTS
+from mtfed.data.sources.omop.files import iterate_cells, open_omop_table, parse_concept_ids
+from mtfed.data.store.batch_writer import BatchWriter
+
+CONCEPTS_FILE = "metadata/omop_concepts.parquet"
+UNKNOWN_PREFIX = "OMOP//"
+
+_SCHEMA = pl.Schema({"concept_id": pl.Int64, "code": pl.String, "answer": pl.String})
+"""`answer` is the name of a concept that is a result, such as Positive."""
+_REQUIRED_COLUMNS = ("concept_id", "vocabulary_id", "concept_code")
+
+
+class Vocabulary:
+    def __init__(self, writer: BatchWriter, paths: Sequence[Path], options: ImportOptions) -> None:
+        """A concept keeps its first code, so that a patient's results stay one series."""
+        stored_path = writer.update.find_file(CONCEPTS_FILE)
+        stored = read_table(stored_path, _SCHEMA) if stored_path else _SCHEMA.to_frame()
+        common = pl.DataFrame([(*item, None) for item in COMMON_CONCEPTS.items()], _SCHEMA, orient="row")
+        table = pl.concat([stored, common, *(_read_concepts(path, options) for path in paths)])
+        self._table = table.sort("concept_id", maintain_order=True).filter(
+            pl.col("concept_id").ne_missing(pl.col("concept_id").shift())
+        )
+        self._writer, self._stored_count = writer, stored.height
+        self._unknown_ids = pl.Series("concept_id", dtype=pl.Int64)
+        self._used_unknown_codes: set[str] = set()
+
+    def find_concepts(self, path: Path, cells: pl.Series) -> pl.DataFrame:
+        """Return `_SCHEMA` for each of the `concept_id`s in `cells`. An unknown one has no code."""
+        ids = parse_concept_ids(path, cells).replace(0, None).alias("concept_id")
+        distinct = ids.drop_nulls().unique()
+        indexes = self._table["concept_id"].search_sorted(distinct).clip(upper_bound=self._table.height - 1)
+        return ids.to_frame().join(self._table[indexes].unique(), "concept_id", "left", maintain_order="left")
+
+    def find_event_codes(self, path: Path, cells: pl.Series) -> pl.Series:
+        """An unknown concept is named by its `concept_id`. Concept 0 has no code."""
+        concepts = self.find_concepts(path, cells)
+        unknown_ids = concepts.filter(pl.col("code").is_null())["concept_id"].drop_nulls()
+        self._unknown_ids = pl.concat([self._unknown_ids, unknown_ids]).unique()
+        codes = concepts["code"].fill_null(UNKNOWN_PREFIX + concepts["concept_id"].cast(pl.String))
+        self._used_unknown_codes.update(codes.filter(codes.str.starts_with(UNKNOWN_PREFIX)).unique())
+        return codes
+
+    def stage_concepts(self) -> list[str]:
+        """Store the concepts after the last table, and return the warnings."""
+        codes = UNKNOWN_PREFIX + self._unknown_ids.cast(pl.String)
+        unknown = pl.DataFrame({"concept_id": self._unknown_ids, "code": codes, "answer": None}, _SCHEMA)
+        if (table := pl.concat([self._table, unknown.sort("concept_id")])).height > self._stored_count:
+            self._writer.extend_table(CONCEPTS_FILE, table, ["concept_id"])
+        if not self._used_unknown_codes:
+            return []
+        return [
+            f"{len(self._used_unknown_codes):,} concepts were in no concept table when they were first "
+            f"imported, so they have codes such as {min(self._used_unknown_codes)}, which only such sites "
+            "share. For standard codes, import into a new directory with the vocabulary's CONCEPT table"
+        ]
+
+
+def _read_concepts(path: Path, options: ImportOptions) -> pl.DataFrame:
+    tables = [_SCHEMA.to_frame()]
+    with open_omop_table(path, _REQUIRED_COLUMNS, options) as table:
+        for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
+            cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
+            concepts = cells.select(
+                parse_concept_ids(path, cells["concept_id"]),
+                code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
+                answer=pl.when(domain_id="Meas Value").then("concept_name"),
+            )
+            tables.append(concepts.drop_nulls(["concept_id", "code"]))
+    return pl.concat(tables)

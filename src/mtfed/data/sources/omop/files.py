@@ -1,0 +1,73 @@
+"""Finding the files of each OMOP table in an export's directory, and reading their cells by column name."""
+
+import contextlib
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.importing.records import ImportOptions
+from mtfed.data.sources.cells import drop_missing
+from mtfed.data.sources.roles import ColumnRoles
+from mtfed.data.sources.tables import SourceTable, open_source_table
+from mtfed.protocol.errors import DataError
+
+_SUFFIX = re.compile(r"(?:\.(?:snappy|zstd|gz))?\.(?:parquet|parq|pq)$|\.(?:csv|tsv|txt)(?:\.gz)?$")
+_SHARD_SUFFIX = r"(?:[-_. ]+(?:part|shard|chunk|of)|[-_. ]*\d+)*"
+
+
+def list_table_files(directory: Path, tables: Sequence[str]) -> dict[str, list[Path]]:
+    """A file or its directory has the table's name, with any schema before and any number after it."""
+    pattern = re.compile(rf"(?:.*\.|(?:omop|cdm)_)?({'|'.join(tables)}){_SHARD_SUFFIX}")
+    files: dict[str, list[Path]] = {table: [] for table in tables}
+    for path in sorted(directory.rglob("*")):
+        parts = path.relative_to(directory).parts
+        if any(part.startswith((".", "_")) for part in parts) or not _SUFFIX.search(path.name.lower()):
+            continue
+        matches = (pattern.fullmatch(_SUFFIX.sub("", part.lower())) for part in reversed(parts))
+        if (match := next(filter(None, matches), None)) and path.is_file() and path.stat().st_size:
+            files[match[1]].append(path)
+    return files
+
+
+@contextlib.contextmanager
+def open_omop_table(
+    path: Path, required_columns: Sequence[str], options: ImportOptions
+) -> Iterator[SourceTable]:
+    roles = ColumnRoles("labels", options.renames)  # No column's name gives it a role.
+    with open_source_table(path, required_columns, roles, options) as table:
+        # Athena's tab-separated vocabulary has quotation marks within its unquoted names.
+        is_unquoted = "concept_code" in required_columns and table.csv and table.csv.separator == "\t"
+        if not is_unquoted:
+            yield table
+            return
+    with open_source_table(path, required_columns, roles, replace(options, has_literal_quotes=True)) as table:
+        yield table
+
+
+def iterate_cells(table: SourceTable, names: Sequence[str]) -> Iterator[pl.DataFrame]:
+    """Yield `line` and the columns `names`, in which a missing cell is null. So is an absent column."""
+    indexes = {name: table.find_column(name) for name in names}
+    for frame in table.iterate_frames([index for index in indexes.values() if index is not None], []):
+        yield frame.select(
+            "line", *(_select_cell(name, index).alias(name) for name, index in indexes.items())
+        )
+
+
+def _select_cell(name: str, index: int | None) -> pl.Expr:
+    if index is None:
+        return pl.lit(None, pl.String)
+    cell = pl.col(str(index))
+    if name.endswith(("_id", "_of_birth")):  # A column with missing integers is often written as floats.
+        return drop_missing(cell).str.strip_suffix(".0")
+    is_result = (cell == "None") & (name == "value_as_string")
+    return pl.when(is_result).then(cell).otherwise(drop_missing(cell))
+
+
+def parse_concept_ids(path: Path, cells: pl.Series) -> pl.Series:
+    numbers = cells.cast(pl.Int64, strict=False)
+    if (invalid := cells.filter(numbers.is_null() & cells.is_not_null())).len():
+        raise DataError(f"{path}: {cells.name} {invalid[0][:100]!r} is not an integer")
+    return numbers

@@ -1,0 +1,121 @@
+"""The events of OMOP's tables of measurements, observations, conditions, procedures, drugs and devices."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.sources.omop.concepts import UNKNOWN_PREFIX, Vocabulary
+from mtfed.data.sources.standard.table import AFTER_START, AT_END, ENCOUNTER_ID, ENCOUNTER_RULE
+from mtfed.data.sources.time_columns import join_date
+
+_BILLING_TYPES = [
+    *(32810, 32812, 32821, 32823, 32824),  # Claims, billing records, and discharge records and summaries.
+    *(*range(32844, 32847), *range(32853, 32856), *range(32859, 32862), *range(32871, 32874)),
+    *(*range(38000183, 38000245), *range(38000249, 38000275), 44786627, 44786629),  # Their earlier concepts.
+]
+_CHARTED_TYPES = [32819, 32822, 32833, 32840, 32856, 38000245]
+"""Admission notes, chief complaints, orders, problem lists and laboratory results."""
+_ADMISSION_DIAGNOSIS = "32890"
+_FINAL_DIAGNOSES = ["32896", "32902", "32903", "32908", "32909"]
+"""Discharge, primary and secondary diagnoses."""
+_COMPARATORS = {"4171756": "<", "4171754": "<=", "4172704": ">", "4171755": ">="}
+_BILLING_CODE = r"^(?:ICD|CPT4//|HCPCS//)"
+_RESULT_COLUMNS = (
+    *("value_as_number", "value_as_string", "value_as_concept_id", "value_source_value"),
+    *("operator_concept_id", "unit_concept_id", "unit_source_value"),
+)
+
+
+@dataclass(frozen=True)
+class RecordTable:
+    prefix: str
+    """Of the names of the concept columns."""
+    time_prefix: str
+    has_results: bool = False
+    is_coded: bool = False
+    """Whether ETLs fill the table from billing records too, often without stating that type."""
+
+    @property
+    def required_columns(self) -> list[str]:
+        return ["person_id", f"{self.prefix}_concept_id"]
+
+    @property
+    def columns(self) -> list[str]:
+        suffixes = ("source_concept_id", "source_value", "type_concept_id", "status_concept_id")
+        return [
+            *self.required_columns,
+            "visit_occurrence_id",
+            *(f"{self.prefix}_{suffix}" for suffix in suffixes),
+            *list_time_columns(self.time_prefix),
+            *(_RESULT_COLUMNS if self.has_results else ()),
+        ]
+
+    def list_events(self, path: Path, cells: pl.DataFrame, vocabulary: Vocabulary) -> pl.DataFrame:
+        """A record whose source has a billing code, such as of ICD-10, gives that as a second event."""
+        source_code = vocabulary.find_concepts(path, cells[f"{self.prefix}_source_concept_id"])["code"]
+        local_code = f"{self.prefix.upper()}//" + pl.col(f"{self.prefix}_source_value")
+        code = vocabulary.find_event_codes(path, cells[f"{self.prefix}_concept_id"])
+        events = cells.select(
+            "line",
+            *(_list_results(path, cells, vocabulary) if self.has_results else ()),
+            pl.col("visit_occurrence_id").alias(ENCOUNTER_ID),
+            self._select_rule(source_code).alias(ENCOUNTER_RULE),
+            subject_id="person_id",
+            time=select_time(self.time_prefix),
+            code=pl.coalesce(code, source_code, local_code),
+        )
+        is_billed = source_code.str.contains(_BILLING_CODE) & (source_code != events["code"])
+        billed = events.with_columns(code=source_code).filter(is_billed)
+        return pl.concat([events, billed]).sort("line", maintain_order=True)
+
+    def _select_rule(self, source_code: pl.Series) -> pl.Expr:
+        record_type = pl.col(f"{self.prefix}_type_concept_id").cast(pl.Int64, strict=False)
+        status = pl.col(f"{self.prefix}_status_concept_id")
+        return (
+            pl.when(record_type.is_in(_BILLING_TYPES) | status.is_in(_FINAL_DIAGNOSES))
+            .then(pl.lit(AT_END))
+            .when(record_type.is_in(_CHARTED_TYPES) | (status == _ADMISSION_DIAGNOSIS))
+            .then(None)
+            .when(source_code.str.starts_with("ICD"))
+            .then(pl.lit(AT_END))
+            .when(self.is_coded & (pl.col("value_as_number").is_null() if self.has_results else pl.lit(True)))
+            .then(pl.lit(AFTER_START))
+        )
+
+
+RECORD_TABLES = {
+    "measurement": RecordTable("measurement", "measurement", has_results=True),
+    "observation": RecordTable("observation", "observation", has_results=True, is_coded=True),
+    "condition_occurrence": RecordTable("condition", "condition_start", is_coded=True),
+    "procedure_occurrence": RecordTable("procedure", "procedure", is_coded=True),
+    "drug_exposure": RecordTable("drug", "drug_exposure_start"),
+    "device_exposure": RecordTable("device", "device_exposure_start"),
+}
+
+
+def list_time_columns(prefix: str) -> list[str]:
+    return [f"{prefix}_{suffix}" for suffix in ("date", "datetime", "time")]
+
+
+def select_time(prefix: str) -> pl.Expr:
+    """By convention, a `datetime` at midnight has no time of day. `measurement_time` may have one."""
+    date, time, clock = map(pl.col, list_time_columns(prefix))
+    has_clock = clock.is_not_null() & time.str.contains(r"00:00(?::00(?:\.0+)?)?$").fill_null(True)
+    return (
+        pl.when(has_clock).then(join_date(pl.coalesce(date, time), clock)).otherwise(pl.coalesce(time, date))
+    )
+
+
+def _list_results(path: Path, cells: pl.DataFrame, vocabulary: Vocabulary) -> list[pl.Expr]:
+    answers, units = (
+        vocabulary.find_concepts(path, cells[name]) for name in ("value_as_concept_id", "unit_concept_id")
+    )
+    answer_code = answers["code"].fill_null(UNKNOWN_PREFIX + answers["concept_id"].cast(pl.String))
+    text = pl.coalesce("value_as_string", answers["answer"], "value_source_value", answer_code)
+    return [
+        pl.col("value_as_number").alias("numeric_value"),
+        pl.when(pl.col("value_as_number").is_null()).then(text).alias("text_value"),
+        pl.col("operator_concept_id").replace_strict(_COMPARATORS, default=None).alias("comparator"),
+        pl.coalesce(units["code"].str.extract("^UCUM//(.*)"), "unit_source_value").alias("unit"),
+    ]

@@ -1,0 +1,23 @@
+"""The codes of the events that no terminology names. They are those of MIMIC-IV in MEDS."""
+
+import re
+
+DEATH = "MEDS_DEATH"
+HOSPITAL, EMERGENCY, OUTPATIENT, INTENSIVE_CARE, WARD = "hospital", "emergency", "outpatient", "icu", "ward"
+ENCOUNTER_CODES = {
+    HOSPITAL: ("HOSPITAL_ADMISSION", "HOSPITAL_DISCHARGE"),
+    EMERGENCY: ("ED_REGISTRATION", "ED_OUT"),
+    OUTPATIENT: ("OUTPATIENT_VISIT", "OUTPATIENT_VISIT_END"),
+    INTENSIVE_CARE: ("ICU_ADMISSION", "ICU_DISCHARGE"),
+    WARD: ("WARD_ADMISSION", "WARD_DISCHARGE"),
+}
+"""By kind of encounter, the codes of its start and its end."""
+FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
+"""It accompanies the discharge."""
+FEMALE, MALE = "GENDER//F", "GENDER//M"
+DEATH_PATTERN = r"(?i)^(?:exp|20|4[012]|(?:patient )?(?:died|expired|deceased|dead|death)\b.*|死亡)$"
+"""The discharge dispositions of HL7 and of US claims, and their usual words."""
+
+
+def is_death(disposition: str) -> bool:
+    return bool(re.match(DEATH_PATTERN, disposition))

@@ -1,0 +1,56 @@
+"""The events of an encounter: its start and its end."""
+
+from datetime import timedelta
+
+import polars as pl
+
+from mtfed.data.sources.standard.codes import (
+    EMERGENCY,
+    ENCOUNTER_CODES,
+    FATAL_DISCHARGE,
+    HOSPITAL,
+    OUTPATIENT,
+)
+from mtfed.data.sources.standard.table import ENCOUNTER_ID
+from mtfed.data.sources.time_columns import TimeParser, select_instant
+
+ENCOUNTER_SCHEMA = pl.Schema(
+    {
+        "line": pl.Int64,
+        **dict.fromkeys(
+            ("subject_id", ENCOUNTER_ID, "result_id", "status", "kind", "start", "end"), pl.String
+        ),
+        **dict.fromkeys(("has_disposition", "has_died", "is_part"), pl.Boolean),
+    }
+)
+"""`start` and `end` are text. `has_disposition` states that the encounter has a source of admission or a
+discharge disposition, and `is_part` that it belongs to another one."""
+_LONGEST_VISIT = timedelta(hours=24)
+
+
+def list_encounter_events(encounters: pl.DataFrame, times: TimeParser) -> pl.DataFrame:
+    """A visit that has become a stay in hospital is also an admission, which is known only at its end."""
+    kind = pl.col("kind")
+    encounters = encounters.with_columns(pl.col("start", "end").fill_null("")).filter(pl.col("start") != "")
+    parsed = times.parse_column(times.parse_column(encounters, "start", name=None), "end", name=None)
+    duration = select_instant("end", 0, is_end=False) - select_instant("start", 0, is_end=False)
+    may_be_stay = ~pl.col("is_part") & (
+        (kind == EMERGENCY) | ((kind == OUTPATIENT) & pl.col("has_disposition"))
+    )
+    encounters = parsed.with_columns(is_stay=(may_be_stay & (duration > _LONGEST_VISIT)).fill_null(False))
+    is_stay, ended = pl.col("is_stay"), encounters.filter(pl.col("end") != "")
+    start_code, end_code = (
+        {name: codes[index] for name, codes in ENCOUNTER_CODES.items()} for index in (0, 1)
+    )
+    final_kind = pl.when(is_stay).then(pl.lit(HOSPITAL)).otherwise(kind)
+    parts = (
+        (encounters, kind.replace_strict(start_code), "start", None),
+        (ended.filter(is_stay), pl.lit(start_code[HOSPITAL]), "start", pl.col("end")),
+        (ended, final_kind.replace_strict(end_code), "end", None),
+        (ended.filter("has_died", final_kind == HOSPITAL), pl.lit(FATAL_DISCHARGE), "end", None),
+    )
+    columns = ("line", "subject_id", ENCOUNTER_ID, "result_id", "status")
+    return pl.concat(
+        (rows.select(*columns, code=code, time=time, known_time=known) for rows, code, time, known in parts),
+        how="vertical_relaxed",
+    ).sort("line", maintain_order=True)

@@ -1,0 +1,60 @@
+"""A file of an OMOP or FHIR export as a table of events, which is parsed like any other."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.sources.roles import ColumnRoles
+from mtfed.data.sources.tables import SourceTable
+
+EVENT_COLUMNS = (
+    *("subject_id", "code", "time", "known_time", "end_time"),
+    *("numeric_value", "comparator", "text_value", "unit", "status", "result_id"),
+)
+"""The roles of the text cells of a frame. It may lack any but the first three."""
+ENCOUNTER_ID, ENCOUNTER_RULE = "encounter_id", "encounter_rule"
+"""Further columns, which `mtfed.data.importing.encounters` reads."""
+AT_END, AFTER_START = "at_end", "after_start"
+"""A row with the first rule is known when its encounter ends. So is one with the second, unless it has a
+time of day after the encounter's start: coded records get the start, or only a date, as their time."""
+REPORT_CODE = "\0report"
+"""Such a row is no event. It gives its `known_time` to the rows with its `result_id` that have none."""
+
+
+class StandardTable(SourceTable):
+    def __init__(
+        self,
+        path: Path,
+        frames: Iterable[pl.DataFrame],
+        measure_progress: Callable[[], tuple[int, int] | None],
+        *,
+        has_typed_numbers: bool,
+    ) -> None:
+        """Each of `frames` has `line`. It may also have `ENCOUNTER_ID` and `ENCOUNTER_RULE`."""
+        super().__init__(path, EVENT_COLUMNS, ColumnRoles("events", {}))
+        self._frames, self._measure_progress, self._has_typed_numbers = (
+            frames,
+            measure_progress,
+            has_typed_numbers,
+        )
+
+    def has_text_type(self, index: int) -> bool:
+        return not self._has_typed_numbers
+
+    def iterate_frames(self, indexes: Sequence[int], other_indexes: Sequence[int]) -> Iterator[pl.DataFrame]:
+        def select_cell(frame: pl.DataFrame, name: str) -> pl.Expr:
+            return (pl.col(name) if name in frame else pl.lit(None)).cast(pl.String).alias(name)
+
+        for frame in filter(len, self._frames):
+            yield frame.select(
+                "line",
+                *(select_cell(frame, name) for name in (ENCOUNTER_ID, ENCOUNTER_RULE)),
+                *(
+                    select_cell(frame, name).fill_null("").alias(str(index))
+                    for index, name in enumerate(EVENT_COLUMNS)
+                ),
+            )
+
+    def measure_progress(self) -> tuple[int, int] | None:
+        return self._measure_progress()
