@@ -197,6 +197,12 @@ class Cluster:
             replica.start()
         await self.wait_until(lambda: all(replica.is_ready for replica in replicas))
 
+    async def drain_replica(self, replica):
+        """Stop `replica` with SIGTERM, and wait until it has drained and exited."""
+        replica.process.terminate()
+        await self.wait_until(lambda: not replica.is_running)
+        assert "the replica is drained" in replica.read_log()[replica.log_offset :]
+
     def kill_all(self):
         for replica in self.replicas:
             replica.kill()

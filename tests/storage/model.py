@@ -10,6 +10,9 @@ log without it, and a disk must hold the blob. Cold starts call the product's `l
 Abstractions: an election, the barrier and the agreement on a view are atomic; a follower copies the
 leader's whole log; and an old or empty disk votes at once, where the product first makes it a learner.
 Membership changes are not modelled.
+
+With `--has-drain`, one replica drains once, and blobs are left out. A rollback can bring its marker back.
+Cold starts without it ignore whether a log is current, so they allow more than the product does.
 """
 
 import argparse
@@ -36,9 +39,14 @@ class Rule(enum.StrEnum):
     COMPARE_INCARNATIONS = "compare-incarnations"
     RAISE_BEFORE_READ = "raise-before-read"
     WAIT_FOR_BLOB = "wait-for-blob"
+    DRAIN_BARRIER = "drain-barrier"
+    DRAIN_ALL_MARKERS = "drain-all-markers"
+    DRAIN_DELETE_AT_RETURN = "drain-delete-at-return"
+    DRAIN_DELETE_AT_COLD_START = "drain-delete-at-cold-start"
+    DRAIN_DELETE_UNCONFIRMED = "drain-delete-unconfirmed"
 
 
-STOPPED, PERMITTED, FOLLOWER, LEADER = range(4)
+DRAINED, STOPPED, PERMITTED, FOLLOWER, LEADER = range(5)
 NOT_CAUGHT_UP, READ_NO_REFERENCE, FETCHING, SERVING = range(4)
 
 
@@ -48,6 +56,9 @@ class Replica(NamedTuple):
     log: tuple = ((1, False),)
     has_blob: bool = False
     is_faulty: bool = False
+    has_marker: bool = False
+    has_drained: bool = False
+    """It identifies the replica that every marker names, and is not stored."""
     # In memory.
     role: int = FOLLOWER
     phase: int = SERVING
@@ -83,10 +94,10 @@ class State(NamedTuple):
             state = self.change(*indexes, has_acknowledged_blob=False, receipt_acknowledgement_term=0)
         return state._replace(replicas=tuple(sorted(state.replicas)))
 
-    def describe_loss(self):
+    def describe_loss(self, *, has_blobs):
         if self.is_receipt_lost:
             return "a quorum serves a log without the committed receipt"
-        if self.is_committed and not any(replica.has_blob for replica in self.replicas):
+        if has_blobs and self.is_committed and not any(replica.has_blob for replica in self.replicas):
             return "no disk has the blob of the committed receipt"
         return None
 
@@ -120,7 +131,8 @@ def create_attempt(name, term, position, failure_count):
 class Model:
     """Each `iterate_*` method yields (action, next state)."""
 
-    def __init__(self, *, replica_count, term_count, without=None):
+    def __init__(self, *, replica_count, term_count, has_drain=False, without=None):
+        self._has_drain = has_drain
         self._indexes = range(replica_count)
         self._majority = get_majority(replica_count)
         self._last_term = 1 + term_count
@@ -138,12 +150,13 @@ class Model:
                 if successor not in parents:
                     parents[successor] = (state, action)
                     queue.append(successor)
-                    if loss := successor.describe_loss():
+                    if loss := successor.describe_loss(has_blobs=not self._has_drain):
                         return len(parents), [*_list_actions(parents, successor), loss]
         return len(parents), None
 
     def _iterate_steps(self, state):
         yield from self._iterate_cold_starts(state)
+        yield from self._iterate_drain_steps(state)
         for index, replica in enumerate(state.replicas):
             if index and replica == state.replicas[index - 1]:
                 continue
@@ -157,7 +170,41 @@ class Model:
                 yield from self._iterate_elections(state, index)
             if replica.role == LEADER:
                 yield from self._iterate_leader_steps(state, index)
-            yield from self._iterate_blob_steps(state, index)
+            if not self._has_drain:
+                yield from self._iterate_blob_steps(state, index)
+
+    def _iterate_drain_steps(self, state):
+        drained = next((replica for replica in state.replicas if replica.has_drained), None)
+        if drained is None:
+            for index in self._indexes if self._without == Rule.DRAIN_BARRIER else ():
+                if state.replicas[index].role == STOPPED:
+                    yield "drain without a write", state.change(index, role=DRAINED, has_drained=True)
+            return
+        others = [index for index in self._indexes if not state.replicas[index].has_drained]
+        for index in others:
+            if drained.role != DRAINED:
+                yield "delete a marker", state.change(index, has_marker=False)
+            elif state.replicas[index].role >= FOLLOWER:
+                yield "add a marker", state.change(index, has_marker=True)
+        combine = any if self._without == Rule.DRAIN_ALL_MARKERS else all
+        replicas = [state.replicas[index] for index in others]
+        if all(item.role == STOPPED for item in replicas) and combine(item.has_marker for item in replicas):
+            disks = [
+                (0, (0, 0)) if item.has_drained else (item.term, item.position) for item in state.replicas
+            ]
+            for indexes in list_cold_starts(tuple(disks)):
+                yield "cold start without the drained replica", state.change(*indexes, role=PERMITTED)
+
+    def _iterate_barriers(self, state, index, quorum):
+        """`state` follows a write on `quorum`, while the member at `index` is stopped."""
+        if self._has_drain and not any(replica.has_drained for replica in state.replicas):
+            yield "drain", state.change(index, role=DRAINED, has_drained=True)
+        if state.replicas[index].has_drained and self._without != Rule.DRAIN_DELETE_AT_RETURN:
+            state = state.change(*quorum, has_marker=False)
+        is_confirmed = all(state.replicas[member].has_marker for member in quorum)
+        if not is_confirmed and self._without != Rule.DRAIN_DELETE_UNCONFIRMED:
+            state = state.change(index, has_marker=False)
+        yield "barrier", state.change(index, role=PERMITTED)
 
     def _iterate_disk_faults(self, state, index):
         replica = state.replicas[index]
@@ -165,7 +212,10 @@ class Model:
             for length in range(len(replica.log) + 1):
                 log = replica.log[:length]
                 disk = {"log": log, "term": log[-1][0] if log else 0, "has_blob": False, "is_faulty": True}
-                yield "roll back a disk" if log else "wipe a disk", state.change(index, **disk)
+                action = "roll back a disk" if log else "wipe a disk"
+                yield action, state.change(index, **disk, has_marker=False)
+                if log and not replica.has_drained and any(other.has_drained for other in state.replicas):
+                    yield "roll back a disk to a marker", state.change(index, **disk, has_marker=True)
 
     def _iterate_cold_starts(self, state):
         stopped = [index for index in self._indexes if state.replicas[index].role == STOPPED]
@@ -178,6 +228,8 @@ class Model:
             choices = majorities
         else:
             choices = list_cold_starts(tuple((replica.term, replica.position) for replica in state.replicas))
+        if self._without != Rule.DRAIN_DELETE_AT_COLD_START:
+            state = state.change(*stopped, has_marker=False)
         for indexes in choices:
             yield "cold start", state.change(*indexes, role=PERMITTED)
 
@@ -207,7 +259,9 @@ class Model:
             count = sum(other.receipt_acknowledgement_term == leader.term for other in state.replicas)
             if count + 1 >= self._majority:
                 yield "commit the receipt", state._replace(is_committed=True)
-        elif sum(other.has_acknowledged_blob for other in state.replicas) >= self._majority:
+        elif (
+            self._has_drain or sum(other.has_acknowledged_blob for other in state.replicas) >= self._majority
+        ):
             yield "propose the receipt", state.change(index, log=(*leader.log, (leader.term, True)))
         for other, follower in enumerate(state.replicas):
             if other != index and follower.role >= FOLLOWER and follower.term <= leader.term:
@@ -220,7 +274,7 @@ class Model:
             yield "write", written
             for other in self._indexes:
                 if state.replicas[other].role == STOPPED:
-                    yield "barrier", written.change(other, role=PERMITTED)
+                    yield from self._iterate_barriers(written, other, (index, *followers))
             for member in (index, *followers):
                 yield from self._iterate_catch_up_steps(written, member)
 
@@ -231,7 +285,9 @@ class Model:
         if self._without != Rule.COMPARE_INCARNATIONS:
             raised = state.change(index, has_acknowledged_blob=False)
         served = raised.change(index, phase=SERVING, is_faulty=False)
-        if replica.phase == READ_NO_REFERENCE:
+        if self._has_drain:
+            yield "rejoin", served
+        elif replica.phase == READ_NO_REFERENCE:
             yield "raise the incarnation", served
         elif replica.phase == NOT_CAUGHT_UP and state.is_committed:
             yield "raise the incarnation, read the reference", raised.change(index, phase=FETCHING)
@@ -264,6 +320,7 @@ def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("--replica-count", type=int, choices=(3, 5), default=3)
     parser.add_argument("--term-count", type=int, default=3, help="the bound on consecutive elections")
+    parser.add_argument("--has-drain", action="store_true")
     parser.add_argument("--without", type=Rule, choices=list(Rule))
     state_count, trace = Model(**vars(parser.parse_args())).check()
     print(f"{state_count} states:", "\n  ".join(["LOSS", *trace]) if trace else "no loss")

@@ -1,6 +1,7 @@
 """A replica that consists only of its etcd supervisor: `python -m tests.storage.replica_process DIRECTORY`.
 
-The file `ready` exists while the supervisor has yielded. The process exits when its input closes.
+The file `ready` exists while the supervisor has yielded. The process exits when its input closes, and
+drains on SIGTERM.
 """
 
 import argparse
@@ -95,6 +96,8 @@ async def run_replica(paths):
         context = create_server_context(paths, requires_client_certificate=True)
         port = configuration.listen_port + Service.PEER
         await web.TCPSite(runner, configuration.listen_host, port, ssl_context=context).start()
+        await stack.enter_async_context(supervisor.drain.drain_on_cancellation())
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
         while True:
             async with supervisor.run(catch_up):
                 ready_path.touch()
@@ -117,7 +120,8 @@ def main():
         limit_file_size(arguments.file_size_limit)
     if arguments.log_errno:
         fail_log_reads(arguments.log_errno)
-    asyncio.run(run_replica(ReplicaPaths(arguments.directory)))
+    with contextlib.suppress(asyncio.CancelledError):
+        asyncio.run(run_replica(ReplicaPaths(arguments.directory)))
 
 
 if __name__ == "__main__":

@@ -31,10 +31,12 @@ class FaultInjector:
         self._random = random.Random(seed)
         self._faulty_replicas = set()
         self._paused_replicas = set()
+        self._absent_until = {}
+        """The fault count until which each drained replica stays down."""
         self._partition = contextlib.ExitStack()
         self._copies = {replica: [replica.copy_disk()] for replica in cluster.replicas}
 
-    async def inject_faults(self, fault_count):
+    async def inject_faults(self, fault_count, *, has_drains):
         weights = {
             self.kill_replica: 3,
             self.kill_all_replicas: 1,
@@ -44,6 +46,7 @@ class FaultInjector:
             self.roll_back_disk: 4,
             self.wipe_disk: 2,
             self.corrupt_disk: 2,
+            self.drain_replica: 5 if has_drains else 0,
         }
         while self.counts.total() < fault_count:
             self._faulty_replicas = {replica for replica in self._faulty_replicas if not replica.is_ready}
@@ -71,6 +74,15 @@ class FaultInjector:
             return False
         replica.kill()
         self._keep_copy(replica)
+        return True
+
+    def drain_replica(self, replica):
+        """Later faults copy the others' disks with the marker, and roll them back after its return."""
+        if not replica.is_ready:
+            return False
+        replica.process.terminate()
+        (replica.paths.root / "ready").unlink(missing_ok=True)  # It takes seconds to exit.
+        self._absent_until[replica] = self.counts.total() + self._random.randint(1, 6)
         return True
 
     def kill_all_replicas(self, _):
@@ -141,6 +153,8 @@ class FaultInjector:
         for replica in self._cluster.replicas:
             if self._random.random() >= probability:
                 continue
+            if probability < 1 and self.counts.total() < self._absent_until.get(replica, 0):
+                continue
             if not replica.is_running:
                 # Unless recovery is due, sometimes crash or pause in the middle of the start.
                 step = self._random.choice(list(STEPS))
@@ -162,14 +176,14 @@ async def run_client(cluster, replica):
         await asyncio.sleep(0.05)
 
 
-async def run_stress_test(directory, *, replica_count, fault_count, seed):
+async def run_stress_test(directory, *, replica_count, fault_count, seed, has_drains=False):
     """Return the number of faults of each kind, and of acknowledged writes."""
     async with create_cluster(directory, replica_count, has_relays=True) as cluster:
         injector = FaultInjector(cluster, seed)
         await cluster.start()
         clients = [asyncio.create_task(run_client(cluster, replica)) for replica in cluster.replicas]
         try:
-            await injector.inject_faults(fault_count)
+            await injector.inject_faults(fault_count, has_drains=has_drains)
             await injector.recover_cluster()
             for client in clients:
                 assert not client.done(), client.result()
@@ -184,6 +198,7 @@ def main():
     parser.add_argument("--replica-count", type=int, default=3)
     parser.add_argument("--fault-count", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--has-drains", action="store_true")
     options = vars(parser.parse_args())
     directory = Path(tempfile.mkdtemp(prefix="mtfed-stress-"))
     print(f"logs are in {directory}, which remains after a failure", flush=True)

@@ -1,4 +1,4 @@
-"""`mtfed coordinator run | backup | restore | recover | replace`."""
+"""`mtfed coordinator run | drain | backup | restore | recover | replace`."""
 
 import contextlib
 import shlex
@@ -56,6 +56,20 @@ def run_coordinator(
         )
     configure_logging()
     serve_replica(directory)
+
+
+@app.command("drain")
+@make_synchronous
+async def drain_for_maintenance(
+    name: Annotated[str, typer.Argument(help="The replica's name, such as replica-3.", show_default=False)],
+    reason: ReasonOption = "",
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
+    """Take a running replica out of the cluster, so that the others survive restarts while it is down."""
+    from mtfed.admin.drain import drain_replica
+
+    await drain_replica(admin_directory, name, reason=reason)
+    print_line(f"{name} is drained. Stop its process now. It rejoins at its next start.")
 
 
 @app.command("backup")

@@ -182,7 +182,7 @@ def _print_replicas(status: ClusterStatus) -> None:
             replica.address.get_url(Service.API),
             Text(
                 "leader" if replica.is_leader and replica.state == "ready" else replica.state,
-                style="green" if replica.state == "ready" else "red",
+                style={"ready": "green", "drained": "yellow"}.get(replica.state, "red"),
             ),
             replica.version,
             None if replica.free_disk_bytes is None else filesize.decimal(replica.free_disk_bytes),

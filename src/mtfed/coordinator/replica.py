@@ -27,6 +27,7 @@ from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.admin_access import AdminAccess
 from mtfed.coordinator.api.admin_routes import AdminRoutes
+from mtfed.coordinator.api.drain_route import create_drain_route
 from mtfed.coordinator.api.health_routes import create_health_routes
 from mtfed.coordinator.api.peer_routes import create_peer_routes
 from mtfed.coordinator.api.site_routes import SiteRoutes
@@ -230,6 +231,7 @@ class _Replica:
             *AdminRoutes(
                 view, history, replicator, listings, monitor, migrator, status, access
             ).create_routes(),
+            create_drain_route(health, view, status, access),
             *create_trust_routes(configuration, view, history, credentials, access),
         ]
         self._peer_routes = create_peer_routes(health, replicator, monitor, self._disk_monitor)
@@ -280,15 +282,17 @@ class _Replica:
                     await self._catch_up(sqlite_store)
                     await self._serve_as_member(sqlite_store, wait_until_failed=asyncio.Event().wait)
                 return
-            supervisor = EtcdSupervisor(
+            self._health.supervisor = supervisor = EtcdSupervisor(
                 paths=self._paths,
                 configuration=self._configuration,
                 get_addresses=self._peers.get_confirmed_addresses,
                 session=self._session,
             )
             tasks.create_task(monitor_supervisor(self._alerts, supervisor))
-            async with self._serve_routes(
-                Service.PEER, [*self._peer_routes, *supervisor.routes], self._credentials.peer_context
+            peer_routes = [*self._peer_routes, *supervisor.routes]
+            async with (
+                self._serve_routes(Service.PEER, peer_routes, self._credentials.peer_context),
+                supervisor.drain.drain_on_cancellation(),
             ):
                 while True:
                     async with supervisor.run(self._catch_up) as store:
@@ -316,7 +320,6 @@ class _Replica:
                     group.create_task(self._create_maintenance().run_jobs()),
                 ]
                 await wait_until_failed()
-                _logger.error("the local etcd member failed; rejoining")
                 self._health.is_member = False
                 for task in tasks:
                     task.cancel()

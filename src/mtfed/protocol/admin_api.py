@@ -179,7 +179,7 @@ class CycleStatus(Struct, frozen=True, kw_only=True):
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
     address: ReplicaAddress
-    state: Literal["ready", "joining", "unreachable"]
+    state: Literal["ready", "joining", "drained", "unreachable"]
     is_leader: bool
     version: Count | None = None
     free_disk_bytes: Count | None = None
@@ -187,6 +187,11 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     alerts: tuple[str, ...] = ()
     has_round_failure: bool = False
     """Whether it cannot advance the round, for the reason in `alerts`."""
+
+
+class DrainRequest(Struct, frozen=True, kw_only=True):
+    name: Name
+    """That of the replica that receives the request."""
 
 
 class ClusterStatus(Struct, frozen=True, kw_only=True):
@@ -234,6 +239,7 @@ RETRAIN = CommandEndpoint("/v1/admin/retrain", Empty, role=Role.OPERATOR)
 APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest, role=Role.OPERATOR)
 EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty, role=Role.OPERATOR)
 """Withdraws the label counts of the members that cannot take part, until they register again."""
+DRAIN = AdminEndpoint("/v1/admin/drain", DrainRequest, Empty, role=Role.OPERATOR)
 GET_STATUS = AdminEndpoint("/v1/admin/status", Empty, ClusterStatus, role=Role.VIEWER)
 LIST_ROUNDS = AdminEndpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse, role=Role.VIEWER)
 LIST_VERSIONS = AdminEndpoint(

@@ -141,8 +141,17 @@ class _Run:
                 for name, path in cohort.site_directories.items()
             }
         )
+        site_regions = {
+            name: settings.region
+            for name, settings in cohort.federation.sites.items()
+            if settings.region is not None and name in cluster.sites
+        }
         injector = FaultInjector(
-            cluster, self._scenario, site_tasks=cohort.site_tasks, announce=self._announce_fault
+            cluster,
+            self._scenario,
+            site_tasks=cohort.site_tasks,
+            site_regions=site_regions,
+            announce=self._announce_fault,
         )
         names = [name for name in cluster.sites if name not in injector.late_sites]
         await cluster.admin.pause_training()

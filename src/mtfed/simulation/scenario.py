@@ -57,6 +57,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     seed: Count = 0
     replica_count: Literal[1, 3, 5] | None = None
     """The default is 3 if etcd is installed, and otherwise 1."""
+    region_count: PositiveCount | None = None
+    """Declares the regions region-1, region-2 and so on, and assigns the sites to them in turn."""
     round_count: PositiveCount = 20
     """The run ends when this many versions are committed and every fault has fired."""
     pace: Literal["fixed", "continuous"] = "continuous"
@@ -84,7 +86,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     def has_random_faults(self) -> bool:
         faults = self.random_faults
         site_fault_count = faults.site_fault_count + faults.key_holder_fault_count
-        return faults.replica_fault_count + faults.majority_fault_count + site_fault_count > 0
+        replica_fault_count = faults.replica_fault_count + faults.majority_fault_count + faults.drain_count
+        return replica_fault_count + site_fault_count + faults.region_fault_count > 0
 
     def has_replica_fault(self, *kinds: FaultKind) -> bool:
         faults = self.random_faults

@@ -85,7 +85,7 @@ def prepare_cohort(scenario: Scenario, directory: Path, report_progress: Progres
     if test_directory is not None:
         list_tasks(test_directory)  # Fails now, instead of after the training, if it is not MEDS.
     federation_path = directory / "federation.toml"
-    federation = _override_settings(scenario, source_path, site_count=len(site_directories))
+    federation = _override_settings(scenario, source_path, site_ids=list(site_directories))
     federation_path.write_bytes(format_toml(federation))
     return Cohort(
         federation_path=federation_path,
@@ -107,7 +107,10 @@ def _list_site_directories(directory: Path, site_count: int | None) -> dict[str,
     return {path.name: path for path in paths[:site_count]}
 
 
-def _override_settings(scenario: Scenario, source_path: Path, *, site_count: int) -> FederationConfiguration:
+def _override_settings(
+    scenario: Scenario, source_path: Path, *, site_ids: list[str]
+) -> FederationConfiguration:
+    site_count = len(site_ids)
     source = read_toml(source_path, FederationConfiguration)
     source_keys = tomllib.loads(source_path.read_text(encoding="utf-8-sig")).keys()
     overrides: dict[str, Any] = {
@@ -121,7 +124,14 @@ def _override_settings(scenario: Scenario, source_path: Path, *, site_count: int
         overrides["round_seconds"] = scenario.round_seconds
     elif "round_seconds" not in source_keys and scenario.faults and source.model.encoder == "small":
         overrides["round_seconds"] = estimate_round_seconds(scenario, site_count)
-    document = _merge_tables(msgspec.to_builtins(source, enc_hook=str), overrides | scenario.settings)
+    if scenario.region_count is not None:
+        overrides["sites"] = {
+            site_id: {"region": f"region-{index % scenario.region_count + 1}"}
+            for index, site_id in enumerate(site_ids)
+        }
+    document = _merge_tables(
+        msgspec.to_builtins(source, enc_hook=str), _merge_tables(overrides, scenario.settings)
+    )
     try:
         return msgspec.convert(
             document, FederationConfiguration, dec_hook=lambda _, path: source_path.parent / path

@@ -17,7 +17,10 @@ from mtfed.storage.etcd import decisions
 from mtfed.storage.etcd.binary import check_cluster_version
 from mtfed.storage.etcd.comparison import compare_databases
 from mtfed.storage.etcd.decisions import Attempt, ReplicaReport, Role
+from mtfed.storage.etcd.descriptions import describe_halt, describe_reports
 from mtfed.storage.etcd.disk import MemberDisk
+from mtfed.storage.etcd.drain import Drain
+from mtfed.storage.etcd.drain_markers import DrainMarkers
 from mtfed.storage.etcd.exchange import PeerReports, ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import fetch_cluster_version
@@ -71,7 +74,9 @@ class EtcdSupervisor:
     ) -> None:
         self._configuration = configuration
         self._disk = MemberDisk(paths)
-        self._exchange = ReportExchange(configuration, get_addresses, session)
+        self._markers = DrainMarkers(paths.metadata_directory)
+        self._exchange = ReportExchange(configuration, get_addresses, session, self._markers)
+        self.drain = Drain(self._exchange, self._create_membership)
         self._address = self._exchange.own_address
         self._launcher = EtcdLauncher(paths, configuration, self._disk.etcd_directory)
         self._gateway = self._launcher.create_gateway(session)
@@ -96,6 +101,7 @@ class EtcdSupervisor:
         Raise `ConfigurationError` if the replica has been replaced or fenced, or etcd has the wrong version.
         """
         while True:
+            await self.drain.stay_drained()
             await asyncio.sleep(self._retry_seconds)
             self._retry_seconds = min(2 * self._retry_seconds or _POLL_SECONDS, _MAXIMUM_RETRY_SECONDS)
             async with contextlib.AsyncExitStack() as stack:
@@ -123,9 +129,18 @@ class EtcdSupervisor:
             "delete that copy of the replica's directory"
         )
 
+    def describe_halt(self) -> str | None:
+        return describe_halt(self._exchange.last_reports)
+
+    def list_drained_names(self) -> list[str]:
+        return [*self._markers.attempt_ids, *[self._address.name] * self.drain.is_complete]
+
     async def wait_until_failed(self) -> None:
-        """Return when the member must be restarted, by leaving `run` and entering it again."""
-        _logger.warning("restarting: %s", await self._member.wait_until_failed())
+        """Return when the member must be restarted or drained, by leaving `run` and entering it again."""
+        try:
+            await self._member.run_unless_failed(self.drain.wait_for_request())
+        except UnavailableError as error:
+            _logger.error("restarting: %s", error)
 
     async def _start_member(self, stack: contextlib.AsyncExitStack, catch_up: CatchUp) -> None:
         self._check_fence()
@@ -149,7 +164,7 @@ class EtcdSupervisor:
             await catch_up(EtcdStore(permission.membership.gateway))
             await self._rejoin_as_learner(stack, permission.membership)
         await self._member.run_unless_failed(self._finish_start(catch_up))
-        self.start_failure = None
+        self.start_failure, self.drain.has_served = None, True
         self._exchange.is_halted = False
         self._failure_count = self._timeout_count = 0
         self._log_times.clear()
@@ -244,7 +259,7 @@ class EtcdSupervisor:
                     raise UnavailableError(
                         f"the log was applied up to index {replay.commit_index} for a peer"
                     )
-            state = _describe_reports(peers)
+            state = describe_reports(peers)
             is_halted = state.startswith("halted")
             self._exchange.is_halted |= is_halted
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
@@ -258,6 +273,9 @@ class EtcdSupervisor:
                     url = self._exchange.advertised_address.get_url(Service.PEER)
                     state = f"waiting for {name} to reach this process at {url}"
                     continue
+                if not self._is_marker_confirmed(self._address.name, None, peers):
+                    state = "waiting for a running majority to confirm that this replica is not drained"
+                    continue
                 membership = self._create_membership(self._exchange.create_gateway(addresses[name]))
                 try:
                     cluster_version = await fetch_cluster_version(membership.gateway)
@@ -266,9 +284,16 @@ class EtcdSupervisor:
                 except UnavailableError as error:
                     state = f"waiting for a write to commit through {name}: {error}"
                 else:
+                    for drained_name, attempt_id in list(self._markers.attempt_ids.items()):
+                        if not self._is_marker_confirmed(drained_name, attempt_id, peers):
+                            self._markers.delete_marker(drained_name)
                     return _Leader(report, membership)
             self._log_state(state, logging.WARNING if is_halted else logging.INFO)
             await asyncio.sleep(_POLL_SECONDS)
+
+    def _is_marker_confirmed(self, name: str, attempt_id: str | None, peers: PeerReports) -> bool:
+        replica_count = len(self._configuration.replicas)
+        return decisions.is_marker_confirmed(name, attempt_id, peers.reports[1:], replica_count)
 
     async def _start_without_quorum(
         self, stack: contextlib.AsyncExitStack, reports: list[ReplicaReport]
@@ -373,26 +398,3 @@ class EtcdSupervisor:
         if message not in self._log_times:
             self._log_times[message] = now
             _logger.log(level, "%s", message)
-
-
-def _describe_reports(peers: PeerReports) -> str:
-    if peers.failures:
-        missing = "; ".join(f"{name} ({reason})" for name, reason in peers.failures.items())
-        return f"waiting for a quorum of the other replicas, or for all to answer. Missing: {missing}"
-    if not decisions.is_view_agreed(peers.reports):
-        return "every replica answers: waiting for a leader, or for all members to stop for a cold start"
-    if names := decisions.list_first_members(peers.reports):
-        return f"waiting for {', '.join(names)} to elect a leader"
-    if copy := decisions.plan_database_copy(peers.reports):
-        return (
-            f"waiting for {copy.receiver_name} to replace its corrupt database by that of {copy.source.name}"
-        )
-    if replay := decisions.plan_log_replay(peers.reports):
-        return f"waiting for {replay.name} to apply its log up to index {replay.commit_index}"
-    usable_logs = decisions.select_usable_logs(peers.reports)
-    names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
-    return (
-        f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
-        " If the predecessor of a replacement is intact, start it in its place."
-        " Otherwise run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"
-    )

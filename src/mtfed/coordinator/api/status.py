@@ -60,9 +60,7 @@ class StatusReporter:
 
     async def _read_cluster_status(self) -> ClusterStatus:
         view = self._view
-        replicas = await asyncio.gather(
-            *(self._get_replica_status(item) for item in self._peers.get_addresses())
-        )
+        replicas = await self.list_replicas()
         await view.synchronize_revision()
         record = view.round
         manifest = await self._history.get_manifest(record.latest)
@@ -190,9 +188,14 @@ class StatusReporter:
             awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, context))) if is_open else (),
         )
 
+    async def list_replicas(self) -> list[ReplicaStatus]:
+        return await asyncio.gather(*map(self._get_replica_status, self._peers.get_addresses()))
+
     async def _get_replica_status(self, address: ReplicaAddress) -> ReplicaStatus:
         if address.name == self._peers.name:
             return self._health.get_status()
+        if address.name in self._health.drained_names:
+            return ReplicaStatus(address=address, state="drained", is_leader=False)
         try:
             return await self._peers.call_endpoint(
                 address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS

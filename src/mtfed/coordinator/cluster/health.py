@@ -15,11 +15,13 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
+from mtfed.storage.supervisor import EtcdSupervisor
 
 _DISCONNECTED_STATE = (
     "cut off from the majority, or its metadata store has stopped. Check that more than half of the "
     "replicas are running and can reach each other, and read this replica's log"
 )
+_JOINING_STATE = "catching up, or waiting for other replicas to start; its log says which"
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +38,12 @@ class ReplicaHealth:
     def __post_init__(self) -> None:
         self.is_member = False
         """Whether the replica has caught up and `view` follows its local metadata store."""
+        self.supervisor: EtcdSupervisor | None = None
+        """None with SQLite."""
+
+    @property
+    def drained_names(self) -> list[str]:
+        return self.supervisor.list_drained_names() if self.supervisor else []
 
     @property
     def is_ready(self) -> bool:
@@ -53,10 +61,15 @@ class ReplicaHealth:
 
     def require_ready(self) -> None:
         if not self.is_ready:
-            state = _DISCONNECTED_STATE
-            if not self.is_member:
-                state = "catching up, or waiting for other replicas to start; its log says which"
-            raise UnavailableError(f"replica {self._peers.name} is {state}")
+            raise self._create_error(_DISCONNECTED_STATE if self.is_member else _JOINING_STATE)
+
+    def _create_error(self, state: str) -> UnavailableError:
+        name = self._peers.name
+        if name in self.drained_names:
+            state = "drained, and rejoins when its process is restarted"
+        elif self.supervisor and (halt := self.supervisor.describe_halt()):
+            state = f"cut off from the majority: {halt}"
+        return UnavailableError(f"replica {name} is {state}")
 
     @contextlib.contextmanager
     def translate_store_errors(self) -> Iterator[None]:
@@ -66,7 +79,7 @@ class ReplicaHealth:
             yield
         except MetadataStoreError as error:
             _logger.warning("cannot read the metadata store: %s", error)
-            raise UnavailableError(f"replica {self._peers.name} is {_DISCONNECTED_STATE}") from error
+            raise self._create_error(_DISCONNECTED_STATE) from error
 
     def get_status(self) -> ReplicaStatus:
         return ReplicaStatus(

@@ -9,7 +9,10 @@ from pathlib import Path
 
 import psutil
 
+from mtfed.admin.drain import drain_replica
 from mtfed.protocol.cluster import BlobKind
+from mtfed.protocol.errors import UnavailableError
+from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.faults.injection import Injection, set_switches, wait_unless_finished
 from mtfed.simulation.members import Member, Replica, list_api_ports
 from mtfed.simulation.processes.disk import drop_unflushed_data
@@ -61,6 +64,22 @@ async def pause_processes(injection: Injection) -> None:
     await injection.run_for_duration()
     for process in injection.processes:
         process.resume()
+
+
+async def drain_replicas(injection: Injection) -> None:
+    """Drain and stop the targets. The cluster refuses a drain while another replica is down."""
+    injection.release_process()
+    for replica in injection.replicas:
+        await wait_unless_finished(_drain_replica(injection.cluster, replica), injection.run_end)
+    async with _stop_processes(injection):
+        pass
+
+
+async def _drain_replica(cluster: LocalCluster, replica: Replica) -> None:
+    while True:
+        with contextlib.suppress(UnavailableError):
+            return await drain_replica(cluster.admin_directory, replica.name)
+        await asyncio.sleep(0.5)
 
 
 async def cut_power(injection: Injection) -> None:

@@ -1,10 +1,13 @@
 """Drawing random faults."""
 
+import functools
 import random
+from collections.abc import Sequence
 
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import (
+    REGION_KINDS,
     REPLICA_KINDS,
     SITE_KINDS,
     UPDATE_KINDS,
@@ -25,13 +28,18 @@ _DISK_DESTROYING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLL_BACK_DISK, FaultKi
 
 
 def draw_fault_sequences(
-    settings: RandomFaults, generator: random.Random, *, replica_count: int
+    settings: RandomFaults, generator: random.Random, *, replica_count: int, regions: Sequence[str]
 ) -> list[list[Fault]]:
     """Return sequences that run side by side, so that their number bounds the concurrent faults."""
-    transient_kinds = [kind for kind in REPLICA_KINDS if kind not in _DISK_DESTROYING_KINDS]
+    if settings.region_fault_count and not regions:
+        raise ConfigurationError(
+            "`random_faults.region_fault_count` needs `region_count` or sites with a region"
+        )
+    unplanned_kinds = [kind for kind in REPLICA_KINDS if kind != FaultKind.DRAIN]
+    transient_kinds = [kind for kind in unplanned_kinds if kind not in _DISK_DESTROYING_KINDS]
     if replica_count == 1:
         transient_kinds.remove(FaultKind.PARTITION)
-    replica_kinds = list(REPLICA_KINDS) if replica_count > 1 else transient_kinds
+    replica_kinds = unplanned_kinds if replica_count > 1 else transient_kinds
     site_kinds = [kind for kind in SITE_KINDS if kind != FaultKind.LATE_JOIN]
     sequences: list[list[Fault]] = []
     for fault_count, possible_kinds, sequence_count, draw_fault in (
@@ -39,6 +47,8 @@ def draw_fault_sequences(
         (settings.majority_fault_count, transient_kinds, 1, _draw_replica_fault),
         (settings.site_fault_count, site_kinds, _SITE_SEQUENCE_COUNT, _draw_site_fault),
         (settings.key_holder_fault_count, _HOLDER_KINDS, 1, _draw_holder_fault),
+        (settings.drain_count, [FaultKind.DRAIN], 1, _draw_replica_fault),
+        (settings.region_fault_count, REGION_KINDS, 1, functools.partial(_draw_region_fault, regions)),
     ):
         kinds = [kind for kind in possible_kinds if kind in settings.kinds]
         if fault_count and not kinds:
@@ -63,6 +73,18 @@ def _draw_replica_fault(kind: FaultKind, generator: random.Random, duration_seco
         step=generator.choice(_REPLICA_STEPS) if generator.random() < _STEP_PROBABILITY else None,
         duration_seconds=duration_seconds,
         direction=generator.choice(["both", "inbound", "outbound"]) if is_partition else "both",
+    )
+
+
+def _draw_region_fault(
+    regions: Sequence[str], kind: FaultKind, generator: random.Random, duration_seconds: float
+) -> Fault:
+    return Fault(
+        kind=kind,
+        region=generator.choice(regions),
+        replicas="leader" if generator.random() < 0.4 else "any",
+        step=generator.choice(_REPLICA_STEPS + _SITE_STEPS),
+        duration_seconds=duration_seconds,
     )
 
 

@@ -66,7 +66,7 @@ class Injection:
 
     @property
     def processes(self) -> list[Member]:
-        return [*(self.replicas or self.sites)]
+        return [*self.replicas, *self.sites]
 
     @property
     def target_names(self) -> tuple[str, ...]:

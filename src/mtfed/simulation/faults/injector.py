@@ -37,6 +37,7 @@ _ACTIONS: dict[FaultKind, Callable[[Injection], Awaitable[None]]] = {
     FaultKind.CORRUPT_DISK: actions.corrupt_disks,
     FaultKind.FULL_DISK: actions.fill_disks,
     FaultKind.SLOW_DISK: actions.slow_disks,
+    FaultKind.DRAIN: actions.drain_replicas,
     FaultKind.OUTAGE: actions.disconnect_sites,
     FaultKind.LOSE_STATE: actions.lose_site_state,
     FaultKind.LATE_JOIN: actions.join_sites,
@@ -62,10 +63,12 @@ class FaultInjector:
         scenario: Scenario,
         *,
         site_tasks: Mapping[str, Collection[str]],
+        site_regions: Mapping[str, str],
         announce: Callable[[Injection], None],
     ) -> None:
         self._cluster = cluster
         self._site_tasks = site_tasks
+        self._site_regions = site_regions
         self._announce = announce
         self._generator = random.Random(scenario.seed)
         self._run_end: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -82,7 +85,10 @@ class FaultInjector:
                 sequences.append([])
             sequences[-1].append(fault)
         sequences += draw_fault_sequences(
-            scenario.random_faults, self._generator, replica_count=len(cluster.replicas)
+            scenario.random_faults,
+            self._generator,
+            replica_count=len(cluster.replicas),
+            regions=sorted(set(site_regions.values())),
         )
         self._sequences = [[(fault, self._choose_sites(fault)) for fault in faults] for faults in sequences]
         self._pending_count = sum(map(len, sequences))
@@ -125,8 +131,13 @@ class FaultInjector:
             fault.replicas if isinstance(fault.replicas, tuple) else (), replica_names, subject="replica"
         )
         required_count = {"any": fault.count, "follower": fault.count + 1}.get(str(fault.replicas), 0)
-        if len(replica_names) < max(required_count, 2 * (fault.kind == FaultKind.PARTITION)):
+        if len(replica_names) < max(
+            required_count, 2 * (fault.kind in (FaultKind.PARTITION, FaultKind.DRAIN))
+        ):
             raise ConfigurationError(f"the fault `{fault}` needs more than {len(replica_names)} replicas")
+        if fault.region is not None:
+            check_names([fault.region], sorted(set(self._site_regions.values())), subject="region")
+            return [name for name, region in self._site_regions.items() if region == fault.region]
         if (fault.sites is None and fault.task is None) or _targets_key_holders(fault):
             return []
         names = [name for name, tasks in self._site_tasks.items() if fault.task in (None, *tasks)]
@@ -151,7 +162,11 @@ class FaultInjector:
             groups: list[list[str]]
             if _targets_key_holders(fault):
                 groups = [[]] * fault.count  # The targets are the first sites that reach the step.
-            elif fault.replicas is None and fault.kind != FaultKind.LATE_JOIN and _is_reached_by_sites(step):
+            elif (
+                fault.replicas is fault.region is None
+                and fault.kind != FaultKind.LATE_JOIN
+                and _is_reached_by_sites(step)
+            ):
                 groups = [[site] for site in sites]  # Each site has the fault when it reaches the step.
             else:
                 groups = [sites]

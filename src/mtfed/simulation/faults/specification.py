@@ -20,6 +20,7 @@ class FaultKind(enum.StrEnum):
     CORRUPT_DISK = "corrupt_disk"
     FULL_DISK = "full_disk"
     SLOW_DISK = "slow_disk"
+    DRAIN = "drain"
 
     OUTAGE = "outage"
     LOSE_STATE = "lose_state"
@@ -40,6 +41,7 @@ REPLICA_KINDS = _KINDS[: _KINDS.index(FaultKind.OUTAGE)]
 SITE_KINDS = (FaultKind.KILL, FaultKind.PAUSE, *_KINDS[len(REPLICA_KINDS) :])
 UPDATE_KINDS = _KINDS[_KINDS.index(FaultKind.LOSE_ACKNOWLEDGEMENT) :]
 """These act on a site's next update, and therefore take no `step`."""
+REGION_KINDS = (FaultKind.KILL, FaultKind.PAUSE)
 
 Names = Annotated[tuple[Name, ...], Meta(min_length=1)]
 
@@ -65,6 +67,8 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """In a partition, the sites that can reach only `replicas`. At a holder step, "any" is a key holder."""
     task: Name | None = None
     """Selects sites among those that train this task."""
+    region: Name | None = None
+    """Selects all sites of this region. They fail at one instant, together with `replicas`."""
     count: PositiveCount = 1
     """The number of targets that "any" or "follower" selects."""
 
@@ -88,6 +92,10 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         targets_sites = self.sites is not None or self.task is not None
+        if self.region is not None:
+            if targets_sites or self.kind not in REGION_KINDS:
+                raise ValueError("`region` needs a kill or pause fault without `sites` and `task`")
+            return
         accepts_replicas = self.kind in (*REPLICA_KINDS, FaultKind.CLOCK_SKEW)
         if self.replicas is None and not (targets_sites and self.kind in SITE_KINDS):
             keys = ["`replicas`"] * accepts_replicas + ["`sites`"] * (self.kind in SITE_KINDS)
@@ -106,6 +114,8 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def __str__(self) -> str:
         target = self.replicas or self.sites or "any"
         parts = [self.kind, "replica" if self.replicas else "site", f"{target!r}"]
+        if self.region is not None:
+            parts = [*parts[: 3 if self.replicas else 1], f"region {self.region!r}"]
         parts += [f"at {self.step}"] * (self.step is not None)
         parts += [f"in round {self.round}"] * (self.round is not None)
         parts += [f"after {self.at_seconds} s"] * (self.at_seconds is not None)
@@ -122,5 +132,9 @@ class RandomFaults(Struct, frozen=True, kw_only=True):
     site_fault_count: Count = 0
     key_holder_fault_count: Count = 0
     """These affect one key holder at a time, at one of its steps. They need a masked federation."""
+    drain_count: Count = 0
+    """These drain one more replica, so the other faults hit the replicas that remain."""
+    region_fault_count: Count = 0
+    """These affect the sites of one region, and one more replica. They need sites with a region."""
     kinds: Annotated[tuple[FaultKind, ...], Meta(min_length=1)] = _KINDS
     maximum_duration_seconds: NonNegative = 6.0

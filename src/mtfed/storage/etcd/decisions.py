@@ -22,6 +22,12 @@ class Role(enum.StrEnum):
     LEARNER = "learner"
     VOTER = "voter"
     LEADER = "leader"
+    DRAINED = "drained"
+    """Stopped, and the others have since committed a write. The member does not start in this attempt."""
+
+    @property
+    def is_voting(self) -> bool:
+        return self in (Role.VOTER, Role.LEADER)
 
 
 class Attempt(Struct, frozen=True, kw_only=True):
@@ -57,6 +63,8 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     """The current `LogState.snapshot_index` of a running member."""
     has_unconfirmed_copy: bool = False
     """Whether the running member has received a database that no majority of the others has confirmed."""
+    drain_markers: dict[Name, str] = {}
+    """The `DrainMarkers.attempt_ids` of this replica."""
 
 
 class DatabaseCopy(NamedTuple):
@@ -72,6 +80,33 @@ class LogReplay(NamedTuple):
     commit_index: int
 
 
+def create_drained_report(name: str, attempt_id: str) -> ReplicaReport:
+    """Return the report of a drained replica, for which a marker stands while the replica does not answer."""
+    attempt = Attempt(
+        name=name, attempt_id=attempt_id, log=None, is_marked_for_bootstrap=False, failure_count=0
+    )
+    return ReplicaReport(attempt=attempt, role=Role.DRAINED)
+
+
+def list_drained_names(reports: Sequence[ReplicaReport]) -> list[str]:
+    return sorted(report.attempt.name for report in reports if report.role is Role.DRAINED)
+
+
+def is_marker_confirmed(
+    name: str, attempt_id: str | None, peer_reports: Sequence[ReplicaReport], replica_count: int
+) -> bool:
+    """Whether a majority of all replicas runs and has this marker for `name`, or none if it is None.
+
+    A member may start beside a quorum only once None is confirmed for its own name. One of those disks is
+    then intact, and prevents every cold start without this replica. It keeps only its confirmed markers,
+    because a rollback may have brought back others.
+    """
+    count = sum(
+        report.role.is_voting and report.drain_markers.get(name) == attempt_id for report in peer_reports
+    )
+    return count >= get_majority(replica_count)
+
+
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:
     return hash_bytes(encode(sorted(report.attempt.attempt_id for report in reports)))
 
@@ -81,9 +116,10 @@ def is_view_agreed(reports: Sequence[ReplicaReport]) -> bool:
 
     Each member was stopped when it adopted the view, which was after the last attempt in it began.
     So no process remains that could count an acknowledgement or vote that a faulty disk has lost.
+    A replica's view has a drained peer only through its own marker, so all have the same markers.
     """
     view = compute_view(reports)
-    return all(report.view == view for report in reports)
+    return all(report.view == view or report.role is Role.DRAINED for report in reports)
 
 
 def can_bootstrap(reports: Sequence[ReplicaReport]) -> bool:
@@ -100,6 +136,24 @@ def select_usable_logs(reports: Sequence[ReplicaReport]) -> dict[str, LogState]:
     counts = collections.Counter(log.cluster_id for log in logs.values())
     cluster_id = max(sorted(counts), key=counts.__getitem__, default=None)
     return {name: log for name, log in logs.items() if log.cluster_id == cluster_id}
+
+
+def list_current_names(reports: Sequence[ReplicaReport]) -> list[str]:
+    """Name the replicas whose log has every entry that any disk shows to be committed.
+
+    Without a faulty disk they are a majority, also beside drained replicas. So an old disk does not vote
+    in a cold start that a drained replica's return would make unnecessary.
+    """
+    logs = select_usable_logs(reports)
+    commit_index = max(
+        (
+            max(logs[report.attempt.name].commit_index, report.attempt.applied_index)
+            for report in reports
+            if report.attempt.name in logs
+        ),
+        default=0,
+    )
+    return [name for name, log in logs.items() if log.last_index >= commit_index]
 
 
 def needs_database_copy(log: LogState, leader_snapshot_index: int) -> bool:
@@ -124,7 +178,7 @@ def _choose_cold_start(reports: Sequence[ReplicaReport]) -> list[str]:
     """
     majority = get_majority(len(reports))
     logs = select_usable_logs(reports)
-    if len(logs) < majority:
+    if len(logs) < majority or (list_drained_names(reports) and len(list_current_names(reports)) < majority):
         return []
     attempts = {report.attempt.name: report.attempt for report in reports}
     names = sorted(logs, key=lambda name: (logs[name].position, name), reverse=True)
@@ -204,7 +258,7 @@ def _select_receivers(reports: Sequence[ReplicaReport]) -> dict[str, LogState]:
         for attempt in attempts
         if (log := attempt.log_without_database) and log.cluster_id == newest_log.cluster_id
     }
-    if len(logs) + len(receivers) < get_majority(len(reports)):
+    if not receivers or len(logs) + len(receivers) < get_majority(len(reports)):
         return {}
     # A faulty disk may also have lost the end of its log, which only the other logs can make up for.
     has_all_logs = len(logs) + len(receivers) == len(reports)
@@ -220,7 +274,7 @@ def _select_receivers(reports: Sequence[ReplicaReport]) -> dict[str, LogState]:
 
 def is_blocking_cold_start(own_report: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:
     """Whether a running member must stop, because the `reports` of all replicas rule out a quorum."""
-    voter_count = sum(report.role in (Role.VOTER, Role.LEADER) for report in reports)
+    voter_count = sum(report.role.is_voting for report in reports)
     return voter_count < get_majority(len(reports)) and own_report.view != compute_view(reports)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -16,17 +17,18 @@ from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
 from mtfed.protocol.cluster import AddressBook, ReplicaAddress, ReplicaConfiguration, Service
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
-from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
+from mtfed.protocol.errors import FormatError, RequestError, StorageError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
-from mtfed.storage.etcd.decisions import ReplicaReport, Role
+from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_report
+from mtfed.storage.etcd.drain_markers import DrainMarkers
 from mtfed.storage.etcd.gateway import Gateway
 
 _TIMEOUT_SECONDS = 3.0
 
 
 class PeerState(Struct, frozen=True, kw_only=True):
-    format_version: Literal[3] = 3
-    """Version 1 cannot read records with checksums, and version 2 chooses other members for a cold start."""
+    format_version: Literal[4] = 4
+    """Replicas of different versions would start by different rules."""
     federation_id: str
     epoch: PositiveCount
     name: Name
@@ -43,7 +45,7 @@ EXCHANGE_REPORTS = Endpoint("/supervisor/report", PeerState, PeerState)
 @dataclass(frozen=True)
 class PeerReports:
     reports: list[ReplicaReport]
-    """This replica's own report is the first."""
+    """This replica's own report is the first. A drained peer has one if this replica has its marker."""
     failures: dict[str, str]
     """The reason for each missing report, by replica name."""
 
@@ -62,8 +64,11 @@ class ReportExchange:
         configuration: ReplicaConfiguration,
         get_addresses: Callable[[], Sequence[ReplicaAddress]],
         session: aiohttp.ClientSession,
+        markers: DrainMarkers,
     ) -> None:
         self._report: ReplicaReport | None = None
+        self._markers = markers
+        self._undrained_report_counts: Counter[str] = Counter()
         self.route = web.post(EXCHANGE_REPORTS.path, self._handle_exchange)
         self._configuration = configuration
         self._get_addresses = get_addresses
@@ -78,13 +83,17 @@ class ReportExchange:
         """Whether another process of this replica has answered at `advertised_address`."""
         self.last_duplicate: Duplicate | None = None
         """The last other process of this replica that found this one at `advertised_address`."""
-        self.has_missing_peer = False
-        """Whether the last `collect_reports` lacked a report."""
+        self.last_reports = PeerReports([], {})
+        """The result of the last `collect_reports`."""
         self.is_halted = False
         """Whether no majority has had the metadata since the member last ran. No replacement can join."""
         self._readmitted_names: set[str] = set()
         self._process_id = secrets.token_hex(16)
         self._callbacks: dict[str, asyncio.Task[bool]] = {}
+
+    @property
+    def has_missing_peer(self) -> bool:
+        return bool(self.last_reports.failures or self._markers.attempt_ids)
 
     def create_attempt_id(self) -> str:
         """Return a unique ID that also identifies this process."""
@@ -111,6 +120,7 @@ class ReportExchange:
     @contextlib.contextmanager
     def publish_report(self, report: ReplicaReport) -> Iterator[None]:
         self._report = report
+        self._markers.load_markers(address.name for address in self._list_peer_addresses())
         self.caller_names.clear()
         try:
             yield
@@ -120,7 +130,7 @@ class ReportExchange:
     def update_report(self, **changes: object) -> ReplicaReport:
         assert self._report is not None
         self._report = replace(self._report, **changes)
-        return self._report
+        return self._add_markers(self._report)
 
     def is_stopped_in(self, attempt_id: str) -> bool:
         """Whether the member has not run since the attempt `attempt_id` began."""
@@ -129,21 +139,25 @@ class ReportExchange:
 
     async def collect_reports(self) -> PeerReports:
         addresses = self._list_peer_addresses()
-        results = await asyncio.gather(*map(self._fetch_report, addresses))
+        results = await asyncio.gather(*map(self._fetch_peer_report, addresses))
         assert self._report is not None
-        peers = PeerReports([self._report], {})
+        own_report = self._add_markers(self._report)
+        self.last_reports = peers = PeerReports([own_report], {})
         for address, result in zip(addresses, results, strict=True):
             if self._book.addresses[address.name] != address:
                 peers.failures[address.name] = "it has been replaced"
+            elif attempt_id := own_report.drain_markers.get(address.name):
+                peers.reports.append(create_drained_report(address.name, attempt_id))
             elif isinstance(result, str):
                 peers.failures[address.name] = result
+            elif result.role is Role.DRAINED:
+                peers.failures[address.name] = "it is drained, and this replica has no record of that"
             else:
                 peers.reports.append(result)
-        self.has_missing_peer = bool(peers.failures)
         return peers
 
     async def is_reachable(self, name: str) -> bool:
-        return isinstance(await self._fetch_report(self.get_addresses()[name]), ReplicaReport)
+        return isinstance(await self._fetch_peer_report(self.get_addresses()[name]), ReplicaReport)
 
     async def probe_own_address(self) -> None:
         """Set `is_duplicate` if the process that the peers reach is not this one."""
@@ -158,6 +172,34 @@ class ReportExchange:
 
     def _list_peer_addresses(self) -> list[ReplicaAddress]:
         return [address for name, address in self.get_addresses().items() if name != self.own_address.name]
+
+    def _add_markers(self, own_report: ReplicaReport) -> ReplicaReport:
+        return replace(own_report, drain_markers=dict(self._markers.attempt_ids))
+
+    async def _fetch_peer_report(self, address: ReplicaAddress) -> ReplicaReport | str:
+        """Also update the peer's marker.
+
+        Only the answer from the peer's address adds one, and only if no other report came in the meantime,
+        which may be the newer one. A stopped member adds none, because its other markers may be outdated.
+        """
+        previous_count = self._undrained_report_counts[address.name]
+        if isinstance(report := await self._fetch_report(address), str):
+            return report
+        if report.role is not Role.DRAINED:
+            self._record_undrained_report(address.name)
+        elif (
+            previous_count == self._undrained_report_counts[address.name]
+            and self._report is not None
+            and self._report.role.is_voting
+        ):
+            with contextlib.suppress(StorageError):  # The peer sees that from this replica's report.
+                self._markers.add_marker(address.name, report.attempt.attempt_id)
+        return report
+
+    def _record_undrained_report(self, name: str) -> None:
+        self._undrained_report_counts[name] += 1
+        with contextlib.suppress(StorageError):  # The marker stays in the report, and the peer waits.
+            self._markers.delete_marker(name)
 
     async def _fetch_report(self, address: ReplicaAddress) -> ReplicaReport | str:
         """Return the replica's report, or the reason why there is none."""
@@ -190,12 +232,16 @@ class ReportExchange:
             self.caller_names.add(caller.name)
             if self._is_own_generation(caller) and self._is_from_other_process(caller.report):
                 self.last_duplicate = Duplicate(request.remote, time.monotonic())
-            elif caller.report.role is Role.STOPPED and self._report and self._report.role is Role.LEADER:
+            elif caller.report.role is Role.DRAINED:
                 self._start_callback(caller.name)
+            else:
+                self._record_undrained_report(caller.name)
+                if caller.report.role is Role.STOPPED and self._report and self._report.role is Role.LEADER:
+                    self._start_callback(caller.name)
         return web.Response(body=encode(self._get_own_state(caller.name)), content_type=CONTENT_TYPE)
 
     def _start_callback(self, name: str) -> None:
-        """A starting replica waits for a call from the leader, and the periodic one takes seconds."""
+        """A starting or draining replica waits for a call, and the periodic one takes seconds."""
         if name in self._book.addresses and (name not in self._callbacks or self._callbacks[name].done()):
             self._callbacks[name] = create_shared_task(self.is_reachable(name))
 
@@ -216,7 +262,7 @@ class ReportExchange:
             generation=self.own_address.generation,
             addresses=tuple(self.get_addresses().values()),
             confirmed_addresses=tuple(confirmed),
-            report=self._report,
+            report=self._report and self._add_markers(self._report),
         )
 
     def _accept_peer_state(self, peer_state: PeerState) -> bool:

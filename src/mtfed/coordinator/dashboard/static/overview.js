@@ -74,7 +74,7 @@ export function renderRounds(status, rounds) {
 
 function createReplicaBadge({ state, is_leader }) {
   if (state === "ready") return is_leader ? createBadge("leader", "accent") : createBadge("ready", "good");
-  return createBadge(state, state === "joining" ? "warning" : "critical");
+  return createBadge(state, state === "unreachable" ? "critical" : "warning");
 }
 
 const REPLICA_COLUMNS = [
