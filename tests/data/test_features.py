@@ -18,6 +18,7 @@ from mtfed.data.features import (
     LOG_COUNT,
     VALUE_LIMIT,
 )
+from mtfed.data.features.event_files import EventFiles
 from mtfed.data.features.event_table import EventFeatures
 from mtfed.data.features.extraction import EventTableBuilder
 from mtfed.data.rules.codes import CodeMatcher
@@ -50,7 +51,8 @@ ROWS = st.lists(st.tuples(st.integers(1, 4), TIMES), min_size=1, max_size=10, un
 
 def compute_features(events, rows, features=FEATURES):
     table = pl.DataFrame(rows, {"subject_id": pl.Int64, "prediction_time": pl.Datetime("us")}, orient="row")
-    with EventTableBuilder(features, None) as builder:
+    with EventFiles.create_temporary() as files:
+        builder = EventTableBuilder(features, files)
         indexes = pl.Series([CodeMatcher(features).find_index(row[2]) for row in events], dtype=pl.UInt16)
         builder.add_events(create_events(events).with_columns(code_index=indexes).drop_nulls("code_index"))
         return EventFeatures(builder.build_table(), *(column.to_numpy() for column in table))[:]
@@ -144,7 +146,7 @@ def test_letter_case_is_ignored_unless_the_schema_distinguishes_it():
 def test_long_series_in_many_batches_and_temporary_files_match_their_definition(tmp_path, monkeypatch):
     monkeypatch.setattr("mtfed.data.meds.parquet.BATCH_ROW_COUNT", 300)
     monkeypatch.setattr("mtfed.data.meds.events.FRAME_ROW_COUNT", 50)
-    monkeypatch.setattr("mtfed.data.features.extraction.SPOOL_SIZE", 100)
+    monkeypatch.setattr("mtfed.data.features.event_files.SPOOL_SIZE", 100)
     monkeypatch.setattr("mtfed.data.features.event_table.RESIDENT_SIZE_LIMIT", 0)
     generator = np.random.default_rng(0)
     events = [

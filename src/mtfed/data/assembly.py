@@ -1,68 +1,81 @@
 """Choosing a dataset's rows from the labels and splits, and attaching their features."""
 
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import polars as pl
+from msgspec import UNSET
 from numpy.typing import NDArray
 
-from mtfed.data.event_pass import EventObserver, extract_events, find_last_events
+from mtfed.data.event_pass import EventObserver, EventPass, find_last_events
 from mtfed.data.features.arrays import Dataset, SiteDataset
-from mtfed.data.features.event_table import EventFeatures, EventTable
-from mtfed.data.inspection.readings import (
-    inspect_zone,
-)
+from mtfed.data.features.event_files import EventFiles
+from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.inspection.readings import inspect_zone
+from mtfed.data.labels.labelled_rows import LabelledRows
 from mtfed.data.labels.rows import (
     DATE_FLAG_COLUMN,
     IS_REPEATED_ROW,
     ROW_IDENTITY,
     ROW_KEY,
     ROW_SCHEMA,
-    Timelines,
+    sort_rows,
 )
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, list_label_files, list_parquet_files
 from mtfed.data.meds.reader import MedsReader
+from mtfed.data.meds.subject_index import SubjectIndex
 from mtfed.data.rules.proposals import Survey
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
 
 VALIDATION_FRACTION = 0.1
-_LABEL_PREFIX = "label/"
+INSPECTED_EVENT_COUNT = 500_000
+"""Beside the scored subjects' events, about this many of other subjects are read, to inspect the units."""
 
 
-def assemble_site_dataset(
-    reader: MedsReader, features: Sequence[FeatureSpec], task_types: Mapping[str, str], survey: Survey | None
-) -> SiteDataset:
-    directory, policy = reader.directory, reader.policy
-    splits = reader.read_splits()
-    rows = _read_labelled_rows(reader, task_types)
-    subjects = rows.select(pl.col("subject_id").unique()).join(splits, on="subject_id", how="left")
+@dataclass(frozen=True)
+class SiteRows:
+    rows: LabelledRows
+    validation_ids: pl.Series
+
+
+def read_site_rows(reader: MedsReader, task_types: Mapping[str, str]) -> SiteRows:
+    splits, rows = reader.read_splits(), _read_labelled_rows(reader, task_types)
+    subjects = rows.subject_ids.to_frame().join(splits, on="subject_id", how="left")
     subjects = subjects.filter(pl.col("split").fill_null(TRAIN_SPLIT).is_in([TRAIN_SPLIT, TUNING_SPLIT]))
     subject_ids = subjects["subject_id"]
-    if TUNING_SPLIT in splits["split"] or policy.isolates_subjects:
+    if TUNING_SPLIT in splits["split"] or reader.policy.isolates_subjects:
         validation_ids = subject_ids.filter(subjects["split"].eq_missing(TUNING_SPLIT))
     else:
         validation_ids = subject_ids.filter(hash_subjects(subject_ids.to_numpy()) < VALIDATION_FRACTION)
-    if rows.height and splits.height and len(validation_ids) == len(subject_ids):
+    if rows.keys.height and splits.height and len(validation_ids) == len(subject_ids):
         names = ", ".join(splits["split"].unique().sort())
-        raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory} has {names}")
-    rows = rows.filter(_has_subject(subject_ids))
-    timelines = Timelines(rows, reader.zones)
-    table, profile, messages = extract_events(
-        reader, rows, _summarize_labels(rows), timelines, features, survey=survey
-    )
-    has_dated_rows = DATE_FLAG_COLUMN in rows and rows[DATE_FLAG_COLUMN].any()
+        raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {reader.directory} has {names}")
+    return SiteRows(rows.select_subjects(subject_ids), validation_ids)
+
+
+def assemble_site_dataset(
+    reader: MedsReader, site_rows: SiteRows, event_pass: EventPass, survey: Survey | None
+) -> SiteDataset:
+    """The labels move from `site_rows` to the result."""
+    rows = site_rows.rows
+    profile, messages = event_pass.read_events(survey=survey)
+    has_dated_rows = DATE_FLAG_COLUMN in rows.keys and rows.keys[DATE_FLAG_COLUMN].any()
     messages += tuple(
         finding.message for finding in inspect_zone(profile, reader, has_dated_rows=has_dated_rows)
     )
-    rows = rows.filter(~_has_subject(profile.absent_subject_ids))
-    is_validation = _has_subject(validation_ids)
-    training_rows = rows.filter(~is_validation)
-    rows = pl.concat([training_rows, rows.filter(is_validation)])
-    dataset = _create_dataset(table, rows, timelines, _list_labelled_tasks(training_rows))
-    return SiteDataset.split_at(dataset, training_rows.height, messages)
+    is_present = ~rows.mark_subjects(profile.absent_subject_ids)
+    is_validation = rows.mark_subjects(site_rows.validation_ids) & is_present
+    is_training = is_present & ~is_validation
+    tasks = [task for task, labels in rows.labels.items() if (is_training & ~np.isnan(labels)).any()]
+    dataset = _create_dataset(
+        event_pass, rows, tasks, lambda array: np.concatenate([array[is_training], array[is_validation]])
+    )
+    return SiteDataset.split_at(dataset, int(is_training.sum()), tuple(dict.fromkeys(messages)))
 
 
 def assemble_dataset(
@@ -77,8 +90,8 @@ def assemble_dataset(
     if includes_unknown_labels:
         rows = _read_rows(reader, [list_label_files(reader.directory, task) for task in task_types])
         task_types = {task: name for task, name in task_types.items() if reader.infer_task_type(task)}
-    rows = _read_labelled_rows(reader, task_types, rows)
-    return _load_scored_rows(reader, _select_split(reader, rows, split), features, observe_events)
+    labelled_rows = _read_labelled_rows(reader, task_types, rows)
+    return _load_scored_rows(reader, _select_split(reader, labelled_rows, split), features, observe_events)
 
 
 def assemble_unlabelled_dataset(
@@ -89,14 +102,16 @@ def assemble_unlabelled_dataset(
     observe_events: EventObserver | None,
 ) -> Dataset:
     paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
-    rows = _read_rows(reader, [paths]) if paths else find_last_events(reader, features)
+    rows = LabelledRows(_read_rows(reader, [paths]) if paths else find_last_events(reader, features), {})
     return _load_scored_rows(reader, _select_split(reader, rows, split), features, observe_events)
 
 
 def _read_rows(reader: MedsReader, paths_by_task: Sequence[Sequence[Path]]) -> pl.DataFrame:
-    tables = (reader.read_label_rows(paths).select(ROW_IDENTITY) for paths in paths_by_task or [[]])
-    rows = pl.concat(tables).sort(ROW_IDENTITY).filter(~IS_REPEATED_ROW)
-    return reader.remove_placeholder_rows(rows, "rows")
+    rows = LabelledRows(reader.mark_timed_rows(ROW_SCHEMA.to_frame()), {})
+    for paths in paths_by_task:
+        keys = sort_rows(reader.read_label_rows(paths).select(ROW_IDENTITY)).filter(~IS_REPEATED_ROW)
+        rows = LabelledRows.merge_tasks(rows.keys, {"": keys.with_columns(label=pl.lit(0, pl.Float32))})
+    return reader.remove_placeholder_rows(rows.keys, "rows")
 
 
 def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
@@ -108,79 +123,76 @@ def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
 
 
 def _read_labelled_rows(
-    reader: MedsReader, task_types: Mapping[str, str], rows: pl.DataFrame | None = None
-) -> pl.DataFrame:
-    """Return `ROW_IDENTITY` of `rows` and of the labels, in sorted order, and one label column per task."""
-    rows = reader.mark_timed_rows(ROW_SCHEMA.to_frame()) if rows is None else rows
-    for task, task_type in task_types.items():
-        column = _LABEL_PREFIX + task
-        labels = reader.read_labels(task, task_type).rename({"label": column})
-        # This full join needs no hash table: after the stable sort, a label follows the row with its key.
-        label = pl.when(IS_REPEATED_ROW.shift(-1)).then(pl.col(column).shift(-1)).otherwise(column)
-        rows = pl.concat([rows, labels], how="diagonal").sort(ROW_IDENTITY, maintain_order=True)
-        rows = rows.with_columns(label).filter(~IS_REPEATED_ROW)
-    return rows
+    reader: MedsReader, task_types: Mapping[str, str], keys: pl.DataFrame | None = None
+) -> LabelledRows:
+    keys = reader.mark_timed_rows(ROW_SCHEMA.to_frame()) if keys is None else keys
+    return LabelledRows.merge_tasks(
+        keys, {task: reader.read_labels(task, name) for task, name in task_types.items()}
+    )
 
 
-def _has_subject(subject_ids: pl.Series) -> pl.Expr:
-    return pl.col("subject_id").is_in(subject_ids.implode())
-
-
-def _list_labelled_tasks(rows: pl.DataFrame) -> list[str]:
-    columns = (column for column in rows if column.name.startswith(_LABEL_PREFIX) and column.count())
-    return [column.name.removeprefix(_LABEL_PREFIX) for column in columns]
-
-
-def _select_split(reader: MedsReader, rows: pl.DataFrame, split: str | None) -> pl.DataFrame:
+def _select_split(reader: MedsReader, rows: LabelledRows, split: str | None) -> LabelledRows:
     if split is None:
         return rows
     name = split.lower()
     splits = reader.read_splits(name)
     if name == TRAIN_SPLIT:  # It also has every unlisted subject.
-        selected = rows.remove(_has_subject(splits.remove(split=TRAIN_SPLIT)["subject_id"]))
-        if selected.height:
-            return selected
+        is_other = rows.subject_ids.is_in(splits.remove(split=TRAIN_SPLIT)["subject_id"].implode())
+        if not is_other.all():
+            return rows.select_subjects(rows.subject_ids.filter(~is_other))
     subjects = splits.filter(split=name)
     if not subjects.height:
         names = ", ".join(splits["split"].unique().sort()) or "none"
         raise DataError(f"{reader.directory} has no split {split!r}; its splits are: {names}")
-    return rows.filter(_has_subject(subjects["subject_id"]))
+    return rows.select_subjects(subjects["subject_id"])
 
 
 def _load_scored_rows(
     reader: MedsReader,
-    rows: pl.DataFrame,
+    rows: LabelledRows,
     features: Sequence[FeatureSpec],
     observe_events: EventObserver | None,
 ) -> Dataset:
-    timelines = Timelines(rows, reader.zones)
-    table, _, messages = extract_events(
-        reader, rows, _summarize_labels(rows), timelines, features, observe_events=observe_events
-    )
-    for message in messages:
-        warnings.warn(message, DataWarning, stacklevel=4)
-    return _create_dataset(table, rows, timelines, _list_labelled_tasks(rows))
+    with EventFiles.create_temporary() as files:
+        event_pass = EventPass(_select_scored_subjects(reader, rows, features), rows, features, files)
+        for message in event_pass.read_events(observe_events=observe_events)[1]:
+            warnings.warn(message, DataWarning, stacklevel=4)
+        tasks = [task for task, labels in rows.labels.items() if not np.isnan(labels).all()]
+        return _create_dataset(event_pass, rows, tasks, np.array)
 
 
-def _summarize_labels(rows: pl.DataFrame) -> dict[str, pl.DataFrame]:
-    return {
-        task: rows.select("subject_id", label=_LABEL_PREFIX + task).drop_nulls().group_by("subject_id").max()
-        for task in _list_labelled_tasks(rows)
-    }
+def _select_scored_subjects(
+    reader: MedsReader, rows: LabelledRows, features: Sequence[FeatureSpec]
+) -> MedsReader:
+    """Read a large directory only in part, unless the whole must show which codes have lost their times."""
+    is_decided = reader.stored_rules.proposed or all(spec.is_static is not UNSET for spec in features)
+    if not is_decided or reader.count_events() <= 4 * INSPECTED_EVENT_COUNT:
+        return reader
+    index = SubjectIndex.read_files(reader.directory, reader.event_files, hashes_content=False)
+    subject_ids = pl.concat([rows.subject_ids, index.list_first_subjects(INSPECTED_EVENT_COUNT)])
+    selection = index.select_subjects(subject_ids)
+    return reader.copy(selection) if selection.event_count < reader.count_events() else reader
 
 
 def _create_dataset(
-    table: EventTable, rows: pl.DataFrame, timelines: Timelines, tasks: Sequence[str]
+    event_pass: EventPass,
+    rows: LabelledRows,
+    tasks: Sequence[str],
+    arrange_rows: Callable[[NDArray[Any]], NDArray[Any]],
 ) -> Dataset:
-    subject_ids, prediction_times = (rows[column].to_numpy(writable=True) for column in ROW_KEY)
-    features = EventFeatures(table, subject_ids, prediction_times)
-    if timelines.has_copies:
-        features = EventFeatures(
-            table, *(column.to_numpy(writable=True) for column in timelines.assign_rows(rows))
-        )
+    """`arrange_rows` returns a copy of one column. Each task's labels are released once they are copied."""
+    labels = {task: arrange_rows(rows.labels.pop(task)) for task in tasks}
+    feature_keys = row_keys = [arrange_rows(rows.keys[name].to_numpy()) for name in ROW_KEY]
+    if (moved_rows := pl.concat(event_pass.timeline_rows)).height:
+        indexes = rows.find_rows(moved_rows["subject_id"])
+        matches = rows.keys[indexes].with_columns(index=indexes).join(moved_rows, rows.keys.columns)
+        feature_keys = [
+            arrange_rows(rows.keys[name].clone().scatter(matches["index"], matches[other_name]).to_numpy())
+            for name, other_name in zip(ROW_KEY, ("timeline_id", "feature_time"), strict=True)
+        ]
     return Dataset(
-        features=features,
-        labels={task: rows[_LABEL_PREFIX + task].to_numpy(writable=True) for task in tasks},
-        subject_ids=subject_ids,
-        prediction_times=prediction_times,
+        features=EventFeatures(event_pass.builder.build_table(), *feature_keys),
+        labels=labels,
+        subject_ids=row_keys[0],
+        prediction_times=row_keys[1],
     )

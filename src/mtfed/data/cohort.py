@@ -10,7 +10,6 @@ from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import complete_rules
 from mtfed.data.rules.normalization import STORED_SCHEMA, ReadRules, normalize_events
-from mtfed.data.rules.selection import read_directory_rules
 from mtfed.data.rules.text_results import (
     NUMERIC_CODE_PATTERN,
     is_score,
@@ -27,7 +26,7 @@ class CohortReader:
 
     def __init__(self, directory: Path) -> None:
         directory = resolve_directory(directory)
-        rules, _ = complete_rules(directory, read_directory_rules(directory), minimum_repeat_count=1)
+        rules, _ = complete_rules(MedsReader(directory), minimum_repeat_count=1)
         self.reader = MedsReader(directory, rules=rules)
         words, text, mapping = WordSurvey(), pl.col("text_value"), self.reader.mapping
         numeric_codes, denominators = set[str](), set[tuple[str, str, bool]]()

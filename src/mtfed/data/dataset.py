@@ -4,22 +4,29 @@ Each loader applies the directory's code mapping, and raises `DataMismatchError`
 the schema.
 """
 
+import contextlib
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.features.arrays import Dataset, Features, SiteDataset
-from mtfed.data.features.cache import has_earlier_cache, read_cache, write_cache
+from mtfed.data.features.cache import (
+    has_earlier_cache,
+    lock_cache,
+    open_cache,
+    read_cache,
+    remove_unused_files,
+)
 from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.data.legacy import carry_site_rules, resolve_directory
 from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules.records import RULES_FILE, DataRules
 from mtfed.data.rules.selection import apply_model_rules, read_directory_rules
-from mtfed.protocol.base import T, encode, hash_bytes
+from mtfed.data.site_source import SiteSource
+from mtfed.protocol.base import T
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, MissingRulesError, StorageError
 from mtfed.protocol.learning import TaskSettings
@@ -51,18 +58,30 @@ def load_site_dataset(
     cache_directory: Path | None = None,
     rules_path: Path | None = None,
     policy: ReadPolicy = UNRESTRICTED,
+    replaces_cache: bool = True,
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
     With `cache_directory`, which holds one dataset, the events are a read-only memory map. `rules_path` is
-    the file in which the site keeps the rules that it proposes for another tool's events.
+    the file in which the site keeps the rules that it proposes for another tool's events. Without
+    `replaces_cache`, a cache of another schema or policy is bypassed.
     """
     directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
-    dataset = (_load_consistently if rules_path else _load_by_stored_rules)(
-        directory,
-        lambda: _load_through_cache(directory, features, tasks, cache_directory, rules_path, policy),
-        policy,
-    )
+
+    def load_source() -> SiteDataset:
+        source = SiteSource(
+            directory=directory,
+            task_types=_select_task_types(directory, tasks, policy),
+            fingerprint=compute_fingerprint(directory, policy),
+            features=features,
+            policy=policy,
+            rules_path=rules_path,
+        )
+        cache = open_cache(cache_directory) if cache_directory and not replaces_cache else None
+        uses_cache = replaces_cache or (cache and cache.header.schema_key == source.schema_key)
+        return _load_through_cache(source, cache_directory if uses_cache else None)
+
+    dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)
     from mtfed.data.rules.mapping import read_directory_mapping
 
     rules = read_directory_rules(directory, rules_path)
@@ -77,44 +96,21 @@ def load_site_dataset(
     )
 
 
-def _load_through_cache(
-    directory: Path,
-    features: Sequence[FeatureSpec],
-    tasks: Mapping[str, TaskSettings],
-    cache_directory: Path | None,
-    rules_path: Path | None,
-    policy: ReadPolicy,
-) -> SiteDataset:
-    task_types, fingerprint = (
-        _select_task_types(directory, tasks, policy),
-        compute_fingerprint(directory, policy),
-    )
+def _load_through_cache(source: SiteSource, cache_directory: Path | None) -> SiteDataset:
+    with contextlib.ExitStack() as stack:
+        if cache_directory is not None:
+            with translate_write_errors(cache_directory):
+                cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            stack.enter_context(lock_cache(cache_directory))
+            if source.rules_path and has_earlier_cache(cache_directory):
+                carry_site_rules(source.directory, source.rules_path, source.policy)
+            remove_unused_files(cache_directory)
+            if cached := read_cache(cache_directory, source.compute_key(source.read_rules())):
+                return cached
+            stack.callback(remove_unused_files, cache_directory)
+        from mtfed.data.site_cache import build_site_dataset
 
-    def compute_key(rules: DataRules) -> str:
-        return hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, features, task_types, policy, rules]))
-
-    if cache_directory and rules_path and has_earlier_cache(cache_directory):
-        carry_site_rules(directory, rules_path, policy)
-    rules = read_directory_rules(directory, rules_path)
-    if cache_directory and (cached := read_cache(cache_directory, compute_key(rules))):
-        return cached
-    from mtfed.data.assembly import assemble_site_dataset
-    from mtfed.data.meds.reader import MedsReader
-    from mtfed.data.preparation import prepare_directory
-
-    if cache_directory is not None:
-        with translate_write_errors(cache_directory):
-            cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    survey = None
-    if rules_path and not policy.isolates_subjects:
-        survey = prepare_directory(directory, rules_path, policy)
-        rules = read_directory_rules(directory, rules_path)
-    reader, key = MedsReader(directory, policy, rules, cache_directory), compute_key(rules)
-    dataset = assemble_site_dataset(reader, features, task_types, survey)
-    if cache_directory is None:
-        return dataset
-    write_cache(cache_directory, key, dataset)
-    return read_cache(cache_directory, key) or dataset
+        return build_site_dataset(source, cache_directory)
 
 
 def load_dataset(

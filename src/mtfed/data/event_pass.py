@@ -1,12 +1,12 @@
 """The passes over the events of a directory, which give its features and the times of its last events."""
 
 import itertools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
 
 import polars as pl
 
-from mtfed.data.features.event_table import EventTable
+from mtfed.data.features.event_files import EventFiles
 from mtfed.data.features.extraction import EventTableBuilder
 from mtfed.data.inspection.dataset import inspect_profile
 from mtfed.data.inspection.profiling import EventProfiler, Profile
@@ -16,6 +16,7 @@ from mtfed.data.inspection.readings import (
     inspect_modifiers,
 )
 from mtfed.data.labels.codes import is_named_like_task, list_column_names
+from mtfed.data.labels.labelled_rows import LabelledRows
 from mtfed.data.labels.rows import (
     ROW_KEY,
     ROW_SCHEMA,
@@ -102,49 +103,61 @@ def _compile_rules(reader: MedsReader, features: Sequence[FeatureSpec]) -> ReadR
     )
 
 
-def extract_events(
-    reader: MedsReader,
-    rows: pl.DataFrame,
-    labels: Mapping[str, pl.DataFrame],
-    timelines: Timelines,
-    features: Sequence[FeatureSpec],
-    *,
-    observe_events: EventObserver | None = None,
-    survey: Survey | None = None,
-) -> tuple[EventTable, Profile, tuple[str, ...]]:
-    """Read the events once. Return those of the subjects in `rows`, their profile and its warnings.
+class EventPass:
+    """Reads the events of the subjects in `rows` once, for their features and their inspection."""
 
-    `labels` is as in `inspect_profile`. `survey` has already observed the events.
-    """
-    rules, profiler = _compile_rules(reader, features), EventProfiler(features, reader.mapping, rows)
-    is_surveying = survey is None and not reader.has_complete_rules()
-    survey = Survey(reader.rules, reader.mapping) if is_surveying else survey
-    last_rows = rows.group_by("subject_id").agg(pl.max("prediction_time"))
-    is_feature = (
-        pl.col("code_index").is_not_null()
-        & pl.col("defect").is_null()
-        & pl.col("subject_id").is_in(last_rows["subject_id"].implode())
-    )
-    with (
-        translate_errors(reader.directory),
-        EventTableBuilder(features, reader.temporary_directory) as builder,
-    ):
-        for batch in itertools.chain(
-            reader.iterate_stored_events(), [] if reader.count_events() else [STORED_SCHEMA.to_frame()]
-        ):
-            versions = annotate_events(batch, rules, last_rows, keeps_versions=True)
-            profiler.add_events(events := versions.filter(pl.col("superseded_time").is_null()))
-            selected = versions.lazy().filter(is_feature).select(*NORMALIZED_COLUMNS, "superseded_time")
-            builder.add_events(timelines.assign_events(selected.drop("code", "unit").collect()))
-            if observe_events:
-                observe_events(events)
-            if survey and is_surveying:
-                survey.observe_events(batch)
-        profile = profiler.build_profile()
-        other_findings = itertools.chain(
-            inspect_missing_rules(profile, reader, survey) if survey else (),
-            inspect_label_codes(profile, reader),
-            inspect_modifiers(profile, reader),
+    def __init__(
+        self, reader: MedsReader, rows: LabelledRows, features: Sequence[FeatureSpec], files: EventFiles
+    ) -> None:
+        self._reader, self._rows, self._features = reader, rows, features
+        self.builder = EventTableBuilder(features, files)
+        self.profiler = EventProfiler(features, reader.mapping, rows.keys)
+        self.timeline_rows = [Timelines.create_empty_rows(rows.keys)]
+        """The rows whose features are not those of their own subject ID and prediction time."""
+        self.rule_warnings: list[str] = []
+        """Those that depend on which subjects `reader` selects."""
+        self._next_timeline_id = 0
+
+    def read_events(
+        self, *, observe_events: EventObserver | None = None, survey: Survey | None = None
+    ) -> tuple[Profile, tuple[str, ...]]:
+        """Return the profile and its warnings. `survey` has already observed the events."""
+        reader, rules = self._reader, _compile_rules(self._reader, self._features)
+        is_surveying = survey is None and not reader.has_complete_rules()
+        survey = Survey(reader.rules, reader.mapping) if is_surveying else survey
+        last_rows = self._rows.find_last_rows().select(ROW_KEY)
+        self._next_timeline_id = Timelines.find_first_id(last_rows["subject_id"], self.timeline_rows)
+        with translate_errors(reader.directory):
+            frames = reader.iterate_stored_events()
+            for frame in itertools.chain([next(frames, STORED_SCHEMA.to_frame())], frames):
+                versions = annotate_events(frame, rules, last_rows, keeps_versions=True)
+                self.profiler.add_events(events := versions.filter(pl.col("superseded_time").is_null()))
+                self._add_features(versions)
+                if observe_events:
+                    observe_events(events)
+                if survey and is_surveying:
+                    survey.observe_events(frame)
+            profile = self.profiler.build_profile()
+            rule_findings = [
+                *(inspect_missing_rules(profile, reader, survey) if survey else ()),
+                *inspect_label_codes(profile, reader),
+            ]
+            self.rule_warnings += [finding.message for finding in rule_findings]
+            other_findings = [*rule_findings, *inspect_modifiers(profile, reader)]
+            labels = self._rows.summarize_labels()
+            findings = inspect_profile(profile, reader.directory, labels, reader.policy, other_findings)
+        return profile, (*dict.fromkeys(reader.warnings), *findings)
+
+    def _add_features(self, versions: pl.DataFrame) -> None:
+        rows = self._rows.keys[self._rows.find_rows(versions["subject_id"])]
+        is_feature = (
+            pl.col("code_index").is_not_null()
+            & pl.col("defect").is_null()
+            & pl.col("subject_id").is_in(rows["subject_id"].unique().implode())
         )
-        findings = inspect_profile(profile, reader.directory, labels, reader.policy, other_findings)
-        return builder.build_table(), profile, (*dict.fromkeys(reader.warnings), *findings)
+        events = versions.lazy().filter(is_feature).select(*NORMALIZED_COLUMNS, "superseded_time")
+        timelines = Timelines(rows, self._reader.zones, self._next_timeline_id)
+        self.builder.add_events(timelines.assign_events(events.drop("code", "unit").collect()))
+        if timelines.next_id > self._next_timeline_id:
+            self.timeline_rows.append(timelines.list_moved_rows())
+            self._next_timeline_id = timelines.next_id

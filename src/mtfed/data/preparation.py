@@ -1,6 +1,7 @@
 """Proposing the rules of a whole directory once, and storing them."""
 
 import contextlib
+import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -30,7 +31,7 @@ def prepare_directory(
         if is_own_file:  # An import rewrites it.
             stack.enter_context(lock_directory(directory))
         rules = read_directory_rules(directory, None if is_own_file else path)
-        completed, survey = complete_rules(directory, rules, policy)
+        completed, survey = complete_rules(MedsReader(directory, policy, rules))
         previous = read_rules(path) or DataRules()
         stored = replace(previous, proposed=(*previous.proposed, *completed.proposed[len(rules.proposed) :]))
         if accepts:
@@ -41,41 +42,41 @@ def prepare_directory(
     return survey
 
 
+def add_proposals(path: Path, proposals: Sequence[Proposal]) -> None:
+    previous = read_rules(path) or DataRules()
+    if (rules := functools.reduce(DataRules.add_proposal, proposals, previous)) != previous:
+        write_rules(path, rules)
+
+
 def complete_rules(
-    directory: Path,
-    rules: DataRules,
-    policy: ReadPolicy = UNRESTRICTED,
-    *,
-    minimum_repeat_count: int = MINIMUM_REPEAT_COUNT,
+    reader: MedsReader, *, minimum_repeat_count: int = MINIMUM_REPEAT_COUNT
 ) -> tuple[DataRules, Survey | None]:
     """Append the proposals that no import has made: for another tool's rows, and for label columns."""
-    reader, survey = MedsReader(directory, policy, rules), None
+    rules, survey = reader.stored_rules, None
     if reader.has_foreign_events():
         survey = Survey(reader.rules, reader.mapping)
         for events in reader.iterate_stored_events():
             survey.observe_events(events.filter(pl.col("batch").is_null()) if "batch" in events else events)
         rules = rules.add_proposal(survey.create_proposal(reader.rules, 0))
-    return propose_label_codes(
-        directory, rules, batch=0, policy=policy, minimum_repeat_count=minimum_repeat_count
-    ), survey
+    (reader := reader.copy()).replace_rules(rules)
+    return propose_label_codes(reader, batch=0, minimum_repeat_count=minimum_repeat_count), survey
 
 
 def propose_label_codes(
-    directory: Path,
-    rules: DataRules,
+    reader: MedsReader,
     *,
     batch: int,
     label_columns: Mapping[str, Sequence[str]] = {},
-    policy: ReadPolicy = UNRESTRICTED,
     minimum_repeat_count: int = MINIMUM_REPEAT_COUNT,
 ) -> DataRules:
-    """Propose as `label_codes` the codes of `rules` that are named like a task, and repeat its labels.
+    """Propose as `label_codes` the codes of the rules that are named like a task, and repeat its labels.
 
     `label_columns` has, by task, the names of the source columns that held its labels.
     """
+    rules = reader.stored_rules
     sections = [rules.stated, *rules.proposed]
     codes = {code for section in sections for code in (*section.static_codes, *section.timed_codes)}
     codes -= {code for section in sections for code in section.label_codes}
-    repeats = find_label_repeats(MedsReader(directory, policy, rules), sorted(codes), label_columns)
+    repeats = find_label_repeats(reader, sorted(codes), label_columns)
     label_codes = {code: task for code, (count, task) in repeats.items() if count >= minimum_repeat_count}
     return rules.add_proposal(Proposal(batch=batch, label_codes=label_codes))

@@ -1,8 +1,7 @@
 """Features that are computed from the events on demand, so that their size follows the event count."""
 
 import mmap
-from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -16,8 +15,8 @@ Rows = slice | NDArray[np.integer] | NDArray[np.bool_]
 
 RESIDENT_SIZE_LIMIT = 2**30
 """Mapped events of up to this many bytes stay resident. Releasing them costs page faults in every row."""
-_BLOCK_ROW_COUNT = 64
-BLOCK_SIZE = 2**26
+_RESIDENT_SUBJECT_COUNT = 2048
+"""Larger ones are released after this many subjects, each of which maps up to about 500 KB."""
 
 
 @dataclass(frozen=True)
@@ -25,6 +24,8 @@ class EventTable:
     arrays: EventArrays
     memory_maps: tuple[mmap.mmap, ...] = ()
     """The read-only file mappings that hold some or all of `arrays`."""
+    _visit_counts: list[int] = field(default_factory=list, compare=False)
+    """The number of subjects of each call since the last release."""
 
     def compute_rows(self, subject_ids: NDArray[np.int64], times: NDArray[np.int64]) -> SparseRows:
         if any(memory_map.size() < len(memory_map) for memory_map in self.memory_maps):
@@ -32,25 +33,18 @@ class EventTable:
         code_count = len(self.arrays.means)
         if not len(times) or sum(map(len, self.memory_maps)) <= RESIDENT_SIZE_LIMIT:
             return SparseRows(code_count, *compute_entries(self.arrays, subject_ids, times))
-        parts = []
-        for start in range(0, len(times), _BLOCK_ROW_COUNT):
-            block = slice(start, start + _BLOCK_ROW_COUNT)
+        parts, starts = [], np.flatnonzero(np.diff(subject_ids, prepend=~subject_ids[0]))
+        for block in np.split(starts, range(_RESIDENT_SUBJECT_COUNT, len(starts), _RESIDENT_SUBJECT_COUNT)):
+            rows = slice(block[0], next(iter(starts[starts > block[-1]]), None))
             parts.append(
-                SparseRows(code_count, *compute_entries(self.arrays, subject_ids[block], times[block]))
+                SparseRows(code_count, *compute_entries(self.arrays, subject_ids[rows], times[rows]))
             )
-            self._release_pages()
-        return SparseRows.concatenate(parts)
-
-    def iterate_bytes(self, array: NDArray[np.generic]) -> Iterator[memoryview]:
-        """Yield the bytes of `array` in blocks, without keeping the mapped ones resident."""
-        content = np.ascontiguousarray(array).view(np.uint8)
-        for start in range(0, len(content), BLOCK_SIZE):
-            yield content[start : start + BLOCK_SIZE].data
-            self._release_pages()
-
-    def _release_pages(self) -> None:
-        for memory_map in self.memory_maps:
-            memory_map.madvise(mmap.MADV_DONTNEED)
+            self._visit_counts.append(len(block))
+            if sum(self._visit_counts) >= _RESIDENT_SUBJECT_COUNT:
+                self._visit_counts.clear()
+                for memory_map in self.memory_maps:
+                    memory_map.madvise(mmap.MADV_DONTNEED)
+        return parts[0] if len(parts) == 1 else SparseRows.concatenate(parts)
 
     def __reduce__(self) -> tuple[type["EventTable"], tuple[EventArrays]]:
         return EventTable, (self.arrays,)  # A memory map cannot be pickled, but its arrays can.

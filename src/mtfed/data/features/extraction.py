@@ -1,133 +1,121 @@
 """Building an `EventTable` from frames that have all events of their subjects.
 
-Each frame is sorted and appended to temporary files, so memory does not grow with the event count. The files
-have no name, so a crash leaves no patient data.
+Each frame is sorted and appended to files, so memory does not grow with the event count.
 """
 
-import contextlib
-import math
-import mmap
-import tempfile
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import polars as pl
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.features.channels import STATIC_TIME, EventArrays, compute_checkpoints
+from mtfed.data.features.event_files import EventFiles
 from mtfed.data.features.event_table import EventTable
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.storage.files import translate_write_errors
 
-SPOOL_SIZE = 2**25
-"""An array of more bytes than this moves from memory to a temporary file."""
+_CODE_BIT_COUNT = 16
 
 
-class _SpooledArray(contextlib.AbstractContextManager["_SpooledArray"]):
-    """An array that is appended to, and then read."""
+class EventTableBuilder:
+    """Collects events in `files`. The table remains valid after those are closed."""
 
-    def __init__(self, data_type: DTypeLike, directory: Path | None) -> None:
-        self.length = 0
-        self._data_type, self._directory = np.dtype(data_type), directory
-        path = str(directory) if directory else None
-        self._file = tempfile.SpooledTemporaryFile(SPOOL_SIZE, dir=path)  # noqa: SIM115
-
-    def __exit__(self, *_: object) -> None:
-        with contextlib.suppress(OSError):  # After a failed write, closing repeats the error.
-            self._file.close()
-
-    def append_items(self, items: NDArray[Any]) -> None:
-        with translate_write_errors(self._directory or Path("$TMPDIR")):
-            self._file.write(items.astype(self._data_type, copy=False).tobytes())
-            self._file.flush()
-        self.length += len(items)
-
-    def load_array(self) -> NDArray[Any]:
-        """Return all items. The `base` of a large result is a memory map."""
-        if self.length * self._data_type.itemsize <= SPOOL_SIZE:
-            self._file.seek(0)
-            return np.frombuffer(self._file.read(), self._data_type)
-        memory_map = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ)
-        return np.ndarray(self.length, self._data_type, buffer=memory_map)
-
-
-class EventTableBuilder(contextlib.ExitStack):
-    """Collects events. The table remains valid after the builder is closed."""
-
-    def __init__(self, features: Sequence[FeatureSpec], temporary_directory: Path | None) -> None:
-        super().__init__()
-
-        def create_array(data_type: DTypeLike) -> _SpooledArray:
-            return self.enter_context(_SpooledArray(data_type, temporary_directory))
-
+    def __init__(self, features: Sequence[FeatureSpec], files: EventFiles) -> None:
+        self._files = files
         self._is_birth = np.array([spec.code == BIRTH_CODE for spec in features], np.bool_)
         self._means = np.array([spec.mean for spec in features], np.float64)
         self._stds = np.array([spec.std for spec in features], np.float64)
-        self._subject_ids, self._series_offsets = create_array(np.int64), create_array(np.int64)
-        self._code_indexes, self._event_offsets = create_array(np.uint16), create_array(np.int64)
-        self._times, self._values = create_array(np.int64), create_array(np.float32)
-        self._checkpoints = create_array(np.float64)
+        self._index_parts = [np.empty((3, 0), np.int64)]
+        """Each has subject IDs, series starts and series stops."""
+        if not files.count_items("event_offsets"):
+            files.append_items("event_offsets", np.zeros(1, np.int64))
+
+    def keep_subjects(self, previous: EventArrays, excluded_ids: NDArray[np.int64]) -> None:
+        """Add the subjects of `previous`, whose events are in the files already, except `excluded_ids`."""
+        index = np.stack([previous.subject_ids, previous.series_starts, previous.series_stops])
+        self._index_parts.append(index[:, ~np.isin(previous.subject_ids, excluded_ids)])
 
     def add_events(self, events: pl.DataFrame) -> None:
         """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`, in any order."""
-        table = events.select(
-            "subject_id",
-            "code_index",
-            pl.col("time").cast(pl.Int64).fill_null(STATIC_TIME),
-            pl.col("numeric_value").fill_null(math.nan),
+        subject_ids, code_indexes, values = (
+            events[name].to_numpy() for name in ("subject_id", "code_index", "numeric_value")
         )
-        # Sorting by value too makes repeats adjacent and the result independent of the row order.
-        is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
+        times = events["time"].to_numpy().view(np.int64)
+        assert np.datetime64("NaT").view(np.int64) == STATIC_TIME
         # Only the occurrence of a code without a scaling is a feature, and "no" is not an occurrence.
-        is_indicator = pl.lit(pl.Series(np.isnan(self._means))).gather(pl.col("code_index"))
-        is_negative = is_indicator & (pl.col("numeric_value") == 0)
-        if table.height:
-            self._append_series(table.sort(table.columns).filter(~is_repeat & ~is_negative))
+        if len(indexes := np.flatnonzero((values != 0) | ~np.isnan(self._means)[code_indexes])):
+            order = indexes[
+                _sort_events(subject_ids[indexes], code_indexes[indexes], times[indexes], values[indexes])
+            ]
+            self._append_series(subject_ids[order], code_indexes[order], times[order], values[order])
 
     def build_table(self) -> EventTable:
-        self._series_offsets.append_items(np.array([self._code_indexes.length]))
-        self._event_offsets.append_items(np.array([self._times.length]))
-        subject_ids, series_offsets = self._subject_ids.load_array(), self._series_offsets.load_array()
-        order = np.argsort(subject_ids)
-        arrays = EventArrays(
-            subject_ids=subject_ids[order],
-            series_starts=series_offsets[order],
-            series_stops=series_offsets[order + 1],
-            code_indexes=self._code_indexes.load_array(),
-            event_offsets=self._event_offsets.load_array(),
-            times=self._times.load_array(),
-            values=self._values.load_array(),
-            checkpoints=self._checkpoints.load_array(),
+        index = np.concatenate(self._index_parts, axis=1)
+        subject_ids, series_starts, series_stops = np.take(index, np.argsort(index[0]), axis=1)
+        return self._files.create_table(
+            subject_ids=subject_ids,
+            series_starts=series_starts,
+            series_stops=series_stops,
             means=self._means,
             stds=self._stds,
             is_birth=self._is_birth,
         )
-        for array in arrays:
-            array.flags.writeable = False  # Numba compiles once for each combination of these flags.
-        buffers: list[object] = [array.base for array in arrays]
-        return EventTable(arrays, tuple(buffer for buffer in buffers if isinstance(buffer, mmap.mmap)))
 
-    def _append_series(self, events: pl.DataFrame) -> None:
-        subject_ids, code_indexes, times, values = (column.to_numpy() for column in events)
-        is_subject_start = _mark_changes(subject_ids)
+    def _append_series(
+        self,
+        subject_ids: NDArray[np.int64],
+        code_indexes: NDArray[np.uint16],
+        times: NDArray[np.int64],
+        values: NDArray[np.float32],
+    ) -> None:
+        files, is_subject_start = self._files, _mark_changes(subject_ids)
         is_series_start = is_subject_start | _mark_changes(code_indexes)
         standardized_values = (values - self._means[code_indexes]) / self._stds[code_indexes]
-        series_offset, event_offset = self._code_indexes.length, self._times.length
-        self._subject_ids.append_items(subject_ids[is_subject_start])
-        self._series_offsets.append_items(series_offset + np.flatnonzero(is_subject_start[is_series_start]))
-        self._code_indexes.append_items(code_indexes[is_series_start])
-        self._event_offsets.append_items(event_offset + np.flatnonzero(is_series_start))
-        self._times.append_items(times)
-        self._values.append_items(values)
-        self._checkpoints.append_items(
-            compute_checkpoints(standardized_values, is_series_start, event_offset)
+        event_offset, event_starts = files.count_items("times"), np.flatnonzero(is_series_start)
+        series_offsets = files.count_items("code_indexes") + np.append(
+            np.flatnonzero(is_subject_start[event_starts]), len(event_starts)
+        )
+        self._index_parts.append(
+            np.stack([subject_ids[is_subject_start], series_offsets[:-1], series_offsets[1:]])
+        )
+        files.append_items("code_indexes", code_indexes[event_starts])
+        files.append_items("event_offsets", event_offset + np.append(event_starts[1:], len(times)))
+        files.append_items("times", times)
+        files.append_items("values", values)
+        files.append_items(
+            "checkpoints", compute_checkpoints(standardized_values, is_series_start, event_offset)
         )
 
 
-def _mark_changes(items: NDArray[np.integer]) -> NDArray[np.bool_]:
+def _sort_events(
+    subject_ids: NDArray[np.int64],
+    code_indexes: NDArray[np.uint16],
+    times: NDArray[np.int64],
+    values: NDArray[np.float32],
+) -> NDArray[np.int64]:
+    """Return the indexes that sort by the four arrays in turn, without the repeats of an event.
+
+    Sorting by value too makes the result independent of the row order. One integer holds the subject, the
+    code and the index, because sorting those is ten times faster than sorting by several keys.
+    """
+    is_run_start, index_bit_count = _mark_changes(subject_ids), len(times).bit_length()
+    ranks = np.unique(subject_ids[is_run_start], return_inverse=True)[1][is_run_start.cumsum() - 1]
+    keys = np.sort((ranks << _CODE_BIT_COUNT | code_indexes) << index_bit_count | np.arange(len(times)))
+    order: NDArray[np.int64] = keys & ((1 << index_bit_count) - 1)
+    series, times = keys >> index_bit_count, times[order]
+    is_unordered = (series[1:] == series[:-1]) & (times[1:] <= times[:-1])
+    if not is_unordered.any():
+        return order
+    indexes = np.flatnonzero(np.isin(series, series[1:][is_unordered]))
+    sorted_indexes = indexes[np.lexsort((values[order[indexes]], times[indexes], series[indexes]))]
+    order[indexes], times[indexes] = order[sorted_indexes], times[sorted_indexes]
+    is_new_value = _mark_changes(np.where(np.isnan(values), np.nan, values + 0)[order].view(np.int32))
+    return np.compress(_mark_changes(series) | _mark_changes(times) | is_new_value, order)
+
+
+def _mark_changes(items: NDArray[Any]) -> NDArray[np.bool_]:
     """Mark the first item, and each item that differs from its predecessor."""
     is_change = np.ones(len(items), np.bool_)
     is_change[1:] = items[1:] != items[:-1]

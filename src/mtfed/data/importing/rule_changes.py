@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.data.labels.codes import is_named_like_task, list_column_names
 from mtfed.data.meds import directory as layout
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import propose_label_codes
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import RULES_FILE, DataRules, format_rules, read_rules
@@ -49,7 +50,7 @@ def stage_rules(
     if names and any(is_named_like_task(code, mapping, names) for code in set(codes) - excluded_codes):
         preview_directory = _link_updated_files(writer.update)
         rules = propose_label_codes(
-            preview_directory, rules, batch=writer.number, label_columns=label_columns
+            MedsReader(preview_directory, rules=rules), batch=writer.number, label_columns=label_columns
         )
     # The stated rules are read again: the user may have edited them, and `rules` has those of other files.
     stored = read_rules(directory / RULES_FILE)

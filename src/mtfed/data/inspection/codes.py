@@ -28,7 +28,7 @@ def inspect_codes(profile: Profile) -> Iterator[Finding]:
 
 
 def _inspect_absent_codes(profile: Profile, *, has_value: bool) -> Iterator[Finding]:
-    present_indexes = set(profile.series["code_index"].unique()) | profile.verified_indexes
+    present_indexes = set(profile.codes["code_index"]) | profile.verified_indexes
     families: defaultdict[str, list[str]] = defaultdict(list)
     absent_codes = []
     for index, spec in enumerate(profile.features):

@@ -65,7 +65,8 @@ def inspect_profile(
 
 def _inspect_subjects(profile: Profile) -> Iterator[Finding]:
     """Find the subjects whose events are missing, as after an incomplete copy."""
-    subjects = profile.rows.group_by("subject_id").len().join(profile.subjects, on="subject_id", how="left")
+    subjects = profile.rows["subject_id"].rle().struct.unnest().rename({"value": "subject_id"})
+    subjects = subjects.join(profile.subjects, on="subject_id", how="left")
     timed_count = pl.col("timed_count")
     absent = subjects.filter(timed_count.is_null())
     limit = max(_ABSENT_FRACTION_LIMIT * subjects.height, MINIMUM_DEFECT_COUNT)
@@ -102,8 +103,13 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
     # A subject who was admitted and never tested has no event of the schema at any time.
     is_untested = (pl.col("minimum_unmatched_time") <= prediction_time).fill_null(False)
     is_empty = is_early.fill_null(~is_untested) & (pl.col("static_count").fill_null(0) == 0)
+    subjects = profile.subjects.sort("subject_id")
     counts = pl.concat(
-        rows.join(profile.subjects, on="subject_id", how="left").select(
+        rows.join(
+            subjects.filter(pl.col("subject_id").is_between(*rows["subject_id"][[0, -1]])),
+            "subject_id",
+            "left",
+        ).select(
             early=is_early.sum(),
             empty=is_empty.sum(),
             untested=(is_untested & (pl.col("static_count") + pl.col("timed_count") == 0)).sum(),
@@ -150,7 +156,7 @@ def _inspect_times(profile: Profile) -> Iterator[Finding]:
             yield Finding(f"{message}, {consequence}", "implausible_time")
         elif count := counts["ignored_count"]:
             message = f"code {code!r} has an event without a time in {count} {subjects}, but is not static"
-            has_times = profile.series.filter(code_index=counts["code_index"])["minimum_time"].count
+            has_times = profile.codes.filter(code_index=counts["code_index"])["minimum_time"].count
             if (
                 spec.is_static is False
                 and count >= COHORT_SUBJECT_COUNT

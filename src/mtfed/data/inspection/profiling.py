@@ -1,7 +1,7 @@
 """Statistics of a dataset's events, collected in one pass. They stay at the site, and change no feature."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import polars as pl
@@ -35,15 +35,17 @@ class Profile:
     """The codes that the mapping produces and the schema lacks."""
     mapping: CodeMapping
     rows: pl.DataFrame
-    """`ROW_KEY` of the rows to train on or to score."""
+    """`ROW_KEY` of the rows to train on or to score, in sorted order."""
     subjects: pl.DataFrame
     """One row per subject that has an event. Only `minimum_unmatched_time` covers other codes."""
     series: pl.DataFrame
-    """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
+    """For each code with a mean and each unit, one row each for up to `SAMPLE_SUBJECT_COUNT` subjects."""
     time_counts: pl.DataFrame
     """By `code_index`, the number of subjects, in total and with each defect of their times."""
     readings: pl.DataFrame
     """By `local_code`, `code_index` and `ignored_modifier`, how many events are read in an uncertain way."""
+    codes: pl.DataFrame
+    """Each `code_index` that has an event, and the `minimum_time` of those."""
     static_events: pl.DataFrame
     """The events without a time or at the birth, except those that the user states as static."""
     unmatched_event_counts: Counter[str]
@@ -54,7 +56,7 @@ class Profile:
     @property
     def absent_subject_ids(self) -> pl.Series:
         """The subjects of `rows` that have no event at all."""
-        subject_ids = self.rows["subject_id"].unique()
+        subject_ids = self.rows["subject_id"].rle().struct.field("value")
         return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
 
 
@@ -69,11 +71,36 @@ class EventProfiler:
         )
         self._subjects, self._series = Totals(["subject_id"]), Totals([*_SAMPLE_KEY, "subject_id"])
         self._times, self._unmatched = Totals(["code_index"]), Totals(["code"])
-        self._readings = Totals(_READING_KEY)
+        self._readings, self._codes = Totals(_READING_KEY), Totals(["code_index"])
         self._static_events: list[pl.DataFrame] = []
         self._hash_limits = pl.DataFrame(
             schema={"code_index": pl.UInt16, "unit": pl.String, "hash_limit": pl.UInt64}
         )
+
+    def get_tables(self) -> dict[str, pl.DataFrame]:
+        """Return the state that `restore_tables` needs, after `build_profile`."""
+        tables = {name: totals.merge_tables() for name, totals in self._list_totals().items()}
+        return tables | {"static_events": pl.concat(self._static_events), "hash_limits": self._hash_limits}
+
+    def restore_tables(self, tables: Mapping[str, pl.DataFrame], changed_ids: pl.Series) -> None:
+        """Continue from `tables`. Those by code cannot omit the earlier events of `changed_ids`."""
+        is_changed = pl.col("subject_id").is_in(changed_ids.implode())
+        for name, totals in self._list_totals().items():
+            totals.replace_tables(
+                tables[name].remove(is_changed) if "subject_id" in tables[name] else tables[name]
+            )
+        self._static_events = [tables["static_events"].remove(is_changed)]
+        self._hash_limits = tables["hash_limits"]
+
+    def _list_totals(self) -> dict[str, Totals]:
+        return {
+            "subjects": self._subjects,
+            "series": self._series,
+            "times": self._times,
+            "unmatched": self._unmatched,
+            "readings": self._readings,
+            "codes": self._codes,
+        }
 
     def add_events(self, events: pl.DataFrame) -> None:
         """Record a result of `annotate_events`. There must be at least one, which may be empty."""
@@ -120,10 +147,11 @@ class EventProfiler:
             ),
             (self._times, _count_defects(results)),
             (self._readings, _count_readings(matched)),
+            (self._codes, matched.group_by("code_index").agg(minimum_time=time.min())),
         ]
         for totals, query in queries:
             totals.add_table(query.collect())
-        if self._series.add_table(self._summarize_series(matched).collect()):
+        if self._series.add_table(self._summarize_series(matched.filter(self._mean.is_not_null())).collect()):
             self._sample_series()
         is_static = (
             (_TIME.is_null() | pl.col("is_at_birth")) & _DEFECT.is_null() & ~self._is_birth & ~_IS_STATED
@@ -176,6 +204,7 @@ class EventProfiler:
             series=self._sample_series(),
             time_counts=self._times.merge_tables().sort("code_index"),
             readings=readings,
+            codes=self._codes.merge_tables(),
             static_events=pl.concat(self._static_events),
             unmatched_event_counts=Counter(dict(unmatched.select("code", "event_count").iter_rows())),
             unmatched_value_counts=+Counter(dict(unmatched.select("code", "value_count").iter_rows())),

@@ -1,8 +1,10 @@
 """The rows of a dataset, and the instants at which their features are computed."""
 
-import functools
+from collections.abc import Iterable
 
+import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from mtfed.data.rules.calendar import is_midnight
 from mtfed.data.rules.times import convert_local_times
@@ -20,6 +22,23 @@ IS_REPEATED_ROW = pl.all_horizontal(pl.col(name).eq_missing(pl.col(name).shift()
 _TIME, _IS_DATE = pl.col("prediction_time"), pl.col(DATE_FLAG_COLUMN)
 _END_TIME = pl.col("superseded_time")
 _MINIMUM_ID = -(2**63)
+
+
+def expand_ranges(starts: NDArray[np.int64], lengths: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the concatenated indexes of the ranges."""
+    indexes = np.repeat(starts - (lengths.cumsum() - lengths), lengths)
+    indexes += np.arange(len(indexes))
+    return indexes
+
+
+def sort_rows(rows: pl.DataFrame) -> pl.DataFrame:
+    """Sort by `ROW_IDENTITY`. Files usually have each subject's rows in order, so only subjects move."""
+    runs = rows["subject_id"].rle().struct.unnest().cast({"len": pl.Int64})
+    if not runs["value"].is_sorted():
+        runs = runs.with_columns(start=pl.col("len").cum_sum() - pl.col("len")).sort("value", "start")
+        rows = rows[expand_ranges(runs["start"].to_numpy(), runs["len"].to_numpy())]
+    is_ordered = (pl.col("subject_id") != pl.col("subject_id").shift()) | (_TIME.shift() < _TIME)
+    return rows.rechunk() if rows.select(is_ordered.all()).item() else rows.sort(ROW_IDENTITY)
 
 
 def select_date_flag(
@@ -52,21 +71,27 @@ class Timelines:
     The rows between two versions of a corrected result get a copy that has the earlier version.
     """
 
-    def __init__(self, rows: pl.DataFrame, zones: HospitalZones) -> None:
-        self._rows, self._zones = rows, zones
+    def __init__(self, rows: pl.DataFrame, zones: HospitalZones, first_id: int) -> None:
+        self._rows, self._zones, self.next_id = rows, zones, first_id
         self._table: pl.DataFrame | None = None
         """`subject_id`, `DATE_FLAG_COLUMN` and `timeline_id`. None if no row is dated."""
         if DATE_FLAG_COLUMN in rows and rows[DATE_FLAG_COLUMN].any():
             table = rows.select("subject_id", _IS_DATE).unique(maintain_order=True)
-            self._table = table.with_columns(timeline_id=pl.int_range(pl.len()))
+            timeline_id = pl.when(_IS_DATE).then(pl.int_range(pl.len()) + first_id).otherwise("subject_id")
+            self._table, self.next_id = table.with_columns(timeline_id=timeline_id), first_id + table.height
         self._version_rows: list[pl.DataFrame] = []
         """`ROW_KEY` and `timeline_id` of each row that sees an earlier version."""
-        low_ids = rows["subject_id"].filter(rows["subject_id"] < _MINIMUM_ID + 2**40)
-        self._next_id = max(low_ids, default=_MINIMUM_ID) + 1
 
-    @property
-    def has_copies(self) -> bool:
-        return self._table is not None or bool(self._version_rows)
+    @staticmethod
+    def create_empty_rows(rows: pl.DataFrame) -> pl.DataFrame:
+        """Return a result of `list_moved_rows` that has no row."""
+        return rows.clear().with_columns(timeline_id="subject_id", feature_time=_TIME)
+
+    @staticmethod
+    def find_first_id(subject_ids: pl.Series, moved_rows: Iterable[pl.DataFrame]) -> int:
+        """Return an ID from which on no subject and no timeline of `moved_rows` has one."""
+        ids = pl.concat([subject_ids, *(rows["timeline_id"] for rows in moved_rows)])
+        return int(ids.filter(ids < _MINIMUM_ID + 2**40).to_numpy().max(initial=_MINIMUM_ID)) + 1
 
     def assign_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Repeat `events` for each timeline of their subject, with its ID as `subject_id`."""
@@ -78,13 +103,14 @@ class Timelines:
             return events
         return pl.concat([events.filter(_END_TIME.is_null()), self._copy_versions(events)])
 
-    def assign_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
-        """Return `ROW_KEY` with the timeline's ID and the time of the features, after the last events."""
-        rows = self._assign_zone_timelines(rows)
-        if not self._version_rows:
-            return rows
-        rows = rows.join(pl.concat(self._version_rows), ROW_KEY, "left", maintain_order="left")
-        return rows.select(subject_id=pl.coalesce("timeline_id", "subject_id"), prediction_time=_TIME)
+    def list_moved_rows(self) -> pl.DataFrame:
+        """Return the rows that have a copy, with `timeline_id` and `feature_time`, after the last events."""
+        keys = self._assign_zone_timelines(self._rows)
+        if self._version_rows:
+            keys = keys.join(pl.concat(self._version_rows), ROW_KEY, "left", maintain_order="left")
+            keys = keys.with_columns(subject_id=pl.coalesce("timeline_id", "subject_id"))
+        rows = self._rows.with_columns(timeline_id=keys["subject_id"], feature_time=keys["prediction_time"])
+        return rows.filter(pl.col("timeline_id") != pl.col("subject_id"))
 
     def _assign_zone_timelines(self, rows: pl.DataFrame) -> pl.DataFrame:
         if self._table is None:
@@ -92,10 +118,6 @@ class Timelines:
         times = compute_feature_times(rows, self._zones)
         rows = rows.join(self._table, ["subject_id", DATE_FLAG_COLUMN], maintain_order="left")
         return rows.select(subject_id="timeline_id", prediction_time=times)
-
-    @functools.cached_property
-    def _sorted_rows(self) -> pl.DataFrame:
-        return self._assign_zone_timelines(self._rows).sort(ROW_KEY).remove(IS_REPEATED_ROW)
 
     def _copy_versions(self, events: pl.DataFrame) -> pl.DataFrame:
         """Return a timeline for each span with rows in which a subject has the same earlier versions."""
@@ -106,13 +128,16 @@ class Timelines:
         )
         spans = changes.group_by(key).sum().sort(key).with_columns(version_count=pl.col("change").cum_sum())
         rows = (
-            self._sorted_rows.filter(pl.col("subject_id").is_in(spans["subject_id"].unique().implode()))
+            self._assign_zone_timelines(self._rows)
+            .filter(pl.col("subject_id").is_in(spans["subject_id"].unique().implode()))
+            .sort(ROW_KEY)
+            .remove(IS_REPEATED_ROW)
             .join_asof(spans, left_on=_TIME, right_on="span_start", by="subject_id", check_sortedness=False)
             .filter(pl.col("version_count") > 0)
         )
         timelines = rows.group_by(key, maintain_order=True).agg(last_time=_TIME.max())
-        timelines = timelines.with_columns(timeline_id=pl.int_range(pl.len()) + self._next_id)
-        self._next_id += timelines.height
+        timelines = timelines.with_columns(timeline_id=pl.int_range(pl.len()) + self.next_id)
+        self.next_id += timelines.height
         self._version_rows.append(rows.join(timelines, key).select(*ROW_KEY, "timeline_id"))
         last_time = pl.col("last_time")
         is_visible = ((pl.col("time") <= last_time) & (last_time < _END_TIME)).fill_null(True)

@@ -161,5 +161,5 @@ def _create_rules(directory: Path, migrated_directory: Path, converter: EventCon
     rules = replace(rules, stated=merge_stated_rules(rules.stated, decisions), proposed=proposals)
     label_columns = records.read_label_columns(directory)
     return propose_label_codes(
-        migrated_directory, rules, batch=MIGRATED_BATCH_NUMBER, label_columns=label_columns
+        MedsReader(migrated_directory, rules=rules), batch=MIGRATED_BATCH_NUMBER, label_columns=label_columns
     )

@@ -175,7 +175,11 @@ def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> s
 
 def compute_label_fingerprint(directory: Path, task: str) -> str:
     """Like `compute_fingerprint`, for only the label files of `task`."""
-    return hash_bytes(encode(_describe_files(directory, list_label_files(directory, task))))
+    return compute_files_fingerprint(directory, list_label_files(directory, task))
+
+
+def compute_files_fingerprint(directory: Path, paths: list[Path]) -> str:
+    return hash_bytes(encode(_describe_files(directory, paths)))
 
 
 def _describe_files(directory: Path, paths: list[Path]) -> list[tuple[bytes, int, int]]:

@@ -1,5 +1,6 @@
 """Reading the events, labels and splits of a MEDS directory by its stored rules."""
 
+import copy
 import functools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,6 +15,7 @@ from mtfed.data.labels.rows import (
     ROW_KEY,
     ROW_SCHEMA,
     select_date_flag,
+    sort_rows,
 )
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.events import (
@@ -24,6 +26,7 @@ from mtfed.data.meds.events import (
 )
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
+from mtfed.data.meds.subject_index import Selection
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules import calendar
 from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
@@ -36,11 +39,15 @@ from mtfed.data.store.batches import list_batch_numbers, read_batch_record
 from mtfed.data.store.facts import INSTANT, add_missing_columns, is_birth
 from mtfed.data.store.label_kinds import read_label_kinds
 from mtfed.protocol.errors import DataError
+from mtfed.runtime.progress import track_progress
 from mtfed.tasks import TASK_TYPES
 
 _LABEL_VALUE_COLUMNS = list(
     dict.fromkeys(name for kind in TASK_TYPES.values() for name in kind.label_columns)
 )
+MAXIMUM_EVENT_COUNT = 2_000_000_000
+MAXIMUM_LABEL_COUNT = 250_000_000
+"""Of one task."""
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
@@ -59,10 +66,29 @@ class MedsReader:
         self._rules, self.temporary_directory = rules, temporary_directory
         self.warnings: list[str] = []
         self._zone_check = TimeZoneCheck()
+        self.selection: Selection | None = None
+
+    def copy(self, selection: Selection | None = None) -> "MedsReader":
+        """Return a reader that yields the events of only `selection`, and has its own warnings."""
+        reader = copy.copy(self)
+        reader.selection, reader.warnings = selection or self.selection, list(self.warnings)
+        return reader
+
+    def replace_rules(self, rules: DataRules) -> None:
+        self._rules = rules
+        for name in ("stored_rules", "rules", "zones", "modifier_columns", "_last_times"):
+            vars(self).pop(name, None)
 
     @functools.cached_property
     def event_files(self) -> list[ParquetReader]:
-        return list(map(ParquetReader, layout.list_event_files(self.directory)))
+        files = list(map(ParquetReader, layout.list_event_files(self.directory)))
+        if (count := sum(file.row_count for file in files)) > MAXIMUM_EVENT_COUNT:
+            raise DataError(f"{self.directory} has {count:,} events; the limit is {MAXIMUM_EVENT_COUNT:,}")
+        return files
+
+    @functools.cached_property
+    def stored_rules(self) -> DataRules:
+        return self._rules or read_directory_rules(self.directory)
 
     @functools.cached_property
     def mapping(self) -> CodeMapping:
@@ -71,8 +97,7 @@ class MedsReader:
     @functools.cached_property
     def rules(self) -> DataRules:
         """The rules in force under the policy, with what the files' types state about their zone."""
-        files = self.event_files
-        rules = self._rules or read_directory_rules(self.directory)
+        files, rules = self.event_files, self.stored_rules
         column_zones = sorted(set(filter(None, (file.get_zone("time") for file in files))))
         zones = tuple(zone for zone in column_zones if zone != "UTC")
         if self.policy.isolates_subjects:  # A proposal depends on the subjects.
@@ -110,14 +135,18 @@ class MedsReader:
 
     def iterate_stored_events(self) -> Iterator[pl.DataFrame]:
         """Yield the input of `normalize_events`, in frames that have all rows of their subjects."""
+        files, selection = self.event_files, self.selection
+        files = [file for file in files if file.path in selection.paths] if selection else files
         batches = (
-            batch
-            for file in self.event_files
+            batch.filter(pl.col("subject_id").is_in(selection.subject_ids.implode())) if selection else batch
+            for file in files
             for batch in iterate_file_events(
                 file, self._zone_check, self.modifier_columns, self.rules.stated.ignored_columns
             )
         )
-        return group_subjects(self.event_files, batches, self.temporary_directory)
+        frames = group_subjects(files, batches, self.temporary_directory)
+        total = selection.event_count if selection else self.count_events()
+        return track_progress("Reading events", frames, total, count_items=len)
 
     def remove_placeholder_rows(self, rows: pl.DataFrame, description: str) -> pl.DataFrame:
         """Remove the `rows` whose prediction time is unknown, and record a warning."""
@@ -150,7 +179,10 @@ class MedsReader:
     def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
         """Read `ROW_IDENTITY` and the numeric and Boolean value columns of one task's files at `paths`."""
         tables = [self.mark_timed_rows(ROW_SCHEMA.to_frame())]
-        for file in map(ParquetReader, paths):
+        files = list(map(ParquetReader, paths))
+        if (count := sum(file.row_count for file in files)) > MAXIMUM_LABEL_COUNT:
+            raise DataError(f"{paths[0].parent} has {count:,} rows; the limit is {MAXIMUM_LABEL_COUNT:,}")
+        for file in track_progress("Reading labels", files, len(files)):
             if not file.row_count:
                 continue
             stored = pl.concat(file.iterate_batches(ROW_KEY, _LABEL_VALUE_COLUMNS))
@@ -204,7 +236,7 @@ class MedsReader:
                 *(pl.col(name).cast(pl.Float32) for name in columns), pl.lit(None, pl.Float32)
             )
             table = table.select(*ROW_IDENTITY, label=label).drop_nulls("label").drop_nans()
-            table = table.sort(ROW_IDENTITY)
+            table = sort_rows(table)
         table = self.remove_placeholder_rows(table, f"rows of task {task}")
         is_valid = (
             table["label"].is_finite()

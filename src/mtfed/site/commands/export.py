@@ -57,7 +57,7 @@ def read_shared_export(state: SiteState, *, tag: str | None, is_offline: bool = 
 def _load_adaptation_dataset(
     state: SiteState, configuration: SiteConfiguration, export: Export
 ) -> SiteDataset:
-    """Bypass the running site's feature cache, which may be that of another version's schema."""
+    """The running site's feature cache is used unless it is that of another schema or policy."""
     tasks, policy = (
         export.manifest.settings.tasks,
         ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks),
@@ -67,8 +67,10 @@ def _load_adaptation_dataset(
             configuration.data_directory,
             features=export.definition.features,
             tasks=tasks,
+            cache_directory=state.cache_directory,
             rules_path=state.rules_path,
             policy=policy,
+            replaces_cache=False,
         )
     except DataError as error:
         raise DataError(f"cannot adapt the heads: {error}. An export with --shared reads no data") from error

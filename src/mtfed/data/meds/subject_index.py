@@ -1,0 +1,103 @@
+"""Which event files have which subjects, so that a part of a large directory can be read by itself."""
+
+import functools
+import operator
+import zlib
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.meds.directory import compute_files_fingerprint
+from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.runtime.progress import track_progress
+
+_SCHEMA = pl.Schema(
+    {"file_key": pl.UInt64, "subject_id": pl.Int64, "event_count": pl.Int64, "content_hash": pl.UInt64}
+)
+_MAXIMUM_THREAD_COUNT = 8
+_HASH_DIVISOR = 2**20
+"""It leaves room for the sum of a subject's hashes."""
+
+
+@dataclass(frozen=True)
+class Selection:
+    subject_ids: pl.Series
+    paths: frozenset[Path]
+    """The event files that have their rows."""
+    event_count: int
+
+
+@dataclass(frozen=True)
+class SubjectIndex:
+    table: pl.DataFrame
+    """One row of `_SCHEMA` for each subject of each file, or of each of its batches."""
+    paths: dict[int, Path]
+    """By `file_key`, which hashes a file's name, size and modification time."""
+
+    @classmethod
+    def read_files(
+        cls,
+        directory: Path,
+        files: Sequence[ParquetReader],
+        *,
+        hashes_content: bool,
+        previous_table: pl.DataFrame | None = None,
+    ) -> "SubjectIndex":
+        """Only the files that `previous_table` lacks are read."""
+        files_by_key = {
+            int(compute_files_fingerprint(directory, [file.path])[:16], 16): file for file in files
+        }
+        keys = pl.Series(list(files_by_key), dtype=pl.UInt64)
+        table = _SCHEMA.to_frame() if previous_table is None else previous_table
+        tables = [table.filter(pl.col("file_key").is_in(keys.implode()))]
+        new_keys = sorted(files_by_key.keys() - set(tables[0]["file_key"].unique()))
+        with ThreadPoolExecutor(min(pl.thread_pool_size(), _MAXIMUM_THREAD_COUNT)) as executor:
+            results = executor.map(lambda key: _index_file(files_by_key[key], key, hashes_content), new_keys)
+            tables += track_progress("Indexing event files", results, len(new_keys))
+        return cls(pl.concat(tables, rechunk=True), {key: file.path for key, file in files_by_key.items()})
+
+    def select_subjects(self, subject_ids: pl.Series) -> Selection:
+        entries = self.table.filter(pl.col("subject_id").is_in(subject_ids.implode()))
+        paths = frozenset(self.paths[key] for key in entries["file_key"].unique())
+        return Selection(subject_ids, paths, int(entries["event_count"].sum()))
+
+    def list_first_subjects(self, event_count: int) -> pl.Series:
+        """List the subjects that have the first `event_count` events of the files."""
+        ranks = pl.col("file_key").replace_strict(list(self.paths), range(len(self.paths)))
+        entries = self.table.sort(ranks, "subject_id")
+        return entries.filter(pl.col("event_count").cum_sum() <= event_count)["subject_id"]
+
+
+def find_changed_subjects(previous: pl.DataFrame, current: pl.DataFrame, column: str) -> pl.Series:
+    """Return each `subject_id` whose hashes in `column` have another sum, or that only one table has."""
+    sums = [table.group_by("subject_id").agg(pl.sum(column)) for table in (previous, current)]
+    pairs = sums[0].join(sums[1], "subject_id", "full", coalesce=True)
+    return pairs.filter(pl.col(column).ne_missing(pl.col(f"{column}_right")))["subject_id"]
+
+
+def _index_file(file: ParquetReader, key: int, hashes_content: bool) -> pl.DataFrame:
+    columns = sorted(name for name in file.column_types if name != "subject_id") if hashes_content else []
+    tables = [_SCHEMA.to_frame()]
+    for batch in file.iterate_batches(["subject_id"], columns):
+        with translate_errors(file.path):
+            hashes = _hash_rows(batch) if hashes_content else pl.lit(0, pl.UInt64)
+            entries = batch.select("subject_id", content_hash=hashes).drop_nulls().group_by("subject_id")
+            table = entries.agg(pl.sum("content_hash"), event_count=pl.len())
+        tables.append(table.with_columns(file_key=pl.lit(key, pl.UInt64)).select(*_SCHEMA).cast(_SCHEMA))
+    return pl.concat(tables)
+
+
+def _hash_rows(rows: pl.DataFrame) -> pl.Series:
+    """A null adds nothing, so that a row keeps its hash when an append adds a column to its file."""
+    rows = rows.with_columns(pl.col(pl.Categorical, pl.Enum).cast(pl.String))
+    hashes = (
+        pl.when(pl.col(column.name).is_not_null())
+        .then(pl.col(column.name).hash(zlib.crc32(f"{column.name} {column.dtype}".encode())))
+        .otherwise(0)
+        for column in rows
+        if column.count() or column.name == "subject_id"
+    )
+    return rows.select(functools.reduce(operator.xor, hashes).hash() // _HASH_DIVISOR).to_series()
