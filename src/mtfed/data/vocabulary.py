@@ -66,7 +66,6 @@ def find_similar_codes(
     alone, as `ICD9:401.9` has of `DIAGNOSIS//ICD//9//4019`.
     """
     prefixes = set(map(get_family_prefix, schema_codes)) - {""}
-    word_counts = Counter(word for code in schema_codes for word in set(_split_words(code)))
     codes_by_key: dict[str, str] = {}
     codes_by_word: defaultdict[str, list[str]] = defaultdict(list)
     for code in local_codes:
@@ -75,9 +74,12 @@ def find_similar_codes(
         if get_family_prefix(code) not in prefixes:
             for word in _split_words(code):
                 codes_by_word[word].append(code)
+    word_counts = Counter(word for code in schema_codes if codes_by_word for word in set(_split_words(code)))
     pairs = {}
-    for code in absent_codes:
-        unique_words = {word for word in _split_words(code) if word_counts[word] == 1}
+    for code in absent_codes if codes_by_key else ():
+        unique_words = (
+            {word for word in _split_words(code) if word_counts[word] == 1} if word_counts else set()
+        )
         candidates = min((codes_by_word[word] for word in sorted(unique_words)), key=len, default=[])
         matches = (other for other in candidates if unique_words.issubset(_split_words(other)))
         if match := next(filter(None, chain(map(codes_by_key.get, _list_keys(code)), matches)), None):

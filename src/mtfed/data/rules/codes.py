@@ -29,17 +29,23 @@ class CodeMatcher:
 
     def __init__(self, features: Sequence[FeatureSpec]) -> None:
         self.features = features
+        self._codes = tuple(spec.code for spec in features)
         self._indexes: dict[Callable[[str], str], dict[str, int]] = {}
-        for normalize in (str.strip, normalize_code, normalize_spelling):
-            keys = [normalize(spec.code) for spec in features]
-            key_counts = Counter(keys)
-            self._indexes[normalize] = {key: index for index, key in enumerate(keys) if key_counts[key] == 1}
         self.find_index = functools.lru_cache(maxsize=2**18)(self._search_index)
 
     def _search_index(self, code: str) -> int | None:
-        for normalize, indexes in self._indexes.items():
-            if (index := indexes.get(normalize(code))) is not None:
+        for normalize in (str.strip, normalize_code, normalize_spelling):
+            if normalize not in self._indexes:
+                self._indexes[normalize] = _index_codes(self._codes, normalize)
+            if (index := self._indexes[normalize].get(normalize(code))) is not None:
                 return index
         return (
             self._indexes[str.strip].get(BIRTH_CODE) if code.strip().upper().startswith(BIRTH_CODE) else None
         )
+
+
+@functools.lru_cache(maxsize=3)
+def _index_codes(codes: tuple[str, ...], normalize: Callable[[str], str]) -> dict[str, int]:
+    keys = list(map(normalize, codes))
+    key_counts = Counter(keys)
+    return {key: index for index, key in enumerate(keys) if key_counts[key] == 1}

@@ -66,7 +66,7 @@ class CodeMapping:
 
         Letter case is ignored, unless two rules differ only in it.
         """
-        for unit_key in (normalize_unit(unit), ""):
+        for unit_key in (normalize_unit(unit), "") if self.rules else ():
             spellings = self.rules.get((self.get_key(local_code), unit_key), {})
             if len(spellings) == 1:
                 return next(iter(spellings.values()))
