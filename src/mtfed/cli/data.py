@@ -147,7 +147,9 @@ def prepare_data(
     from mtfed.data.legacy import resolve_directory
     from mtfed.data.preparation import prepare_directory
 
-    prepare_directory(resolve_directory(directory), path := output or directory / RULES_FILE, accepts=accept)
+    path = output or directory / RULES_FILE
+    with show_progress():
+        prepare_directory(resolve_directory(directory), path, accepts=accept)
     rules = read_rules(path) or DataRules()
     counts = {
         name: len({code for section in (rules.stated, *rules.proposed) for code in getattr(section, name)})
@@ -162,7 +164,8 @@ def summarize_data(directory: MedsArgument, output: OutputFileOption = None) -> 
     """Write a site's shareable summary for `data schema`: rounded counts and scalings of its common codes."""
     from mtfed.data.summary import summarize_site
 
-    summary = summarize_site(directory)
+    with show_progress():
+        summary = summarize_site(directory)
     if output is None:
         typer.echo(format_json(summary), nl=False)
     else:

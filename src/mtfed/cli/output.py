@@ -17,7 +17,7 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from mtfed.runtime.progress import ProgressCallback
+from mtfed.runtime.progress import ProgressCallback, redirect_progress
 from mtfed.runtime.text import escape_control_characters
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
@@ -112,4 +112,5 @@ def show_progress() -> Iterator[ProgressCallback]:
                 task_ids[description] = bars.add_task(escape_control_characters(description))
             bars.update(task_ids[description], completed=completed, total=total)
 
-        yield report_progress
+        with redirect_progress(report_progress):
+            yield report_progress

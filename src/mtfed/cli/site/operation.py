@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from mtfed.cli.output import print_line, print_table, print_warning
+from mtfed.cli.output import print_line, print_table, print_warning, show_progress
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
 from mtfed.protocol.errors import StorageError, UnavailableError
 from mtfed.runtime.logs import configure_logging
@@ -40,17 +40,19 @@ def enroll_site(
     from mtfed.site.commands import enrollment
 
     try:
-        data = asyncio.run(
-            enrollment.enroll_site(
-                enrollment.read_invitation(invitation),
-                state_directory=state_directory,
-                data_directory=data_directory,
-                policy=Policy(
-                    allowed_tasks=tuple(allow_task) if allow_task else None, permitted_encoder=permit_encoder
-                ),
-                network=NetworkSettings(proxy=proxy, ca_certificate=ca_certificate),
+        with show_progress():
+            data = asyncio.run(
+                enrollment.enroll_site(
+                    enrollment.read_invitation(invitation),
+                    state_directory=state_directory,
+                    data_directory=data_directory,
+                    policy=Policy(
+                        allowed_tasks=tuple(allow_task) if allow_task else None,
+                        permitted_encoder=permit_encoder,
+                    ),
+                    network=NetworkSettings(proxy=proxy, ca_certificate=ca_certificate),
+                )
             )
-        )
     except StorageError:
         raise
     except UnavailableError as error:
