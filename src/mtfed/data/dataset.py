@@ -64,7 +64,7 @@ def load_site_dataset(
 
     With `cache_directory`, which holds one dataset, the events are a read-only memory map. `rules_path` is
     the file in which the site keeps the rules that it proposes for another tool's events. Without
-    `replaces_cache`, a cache of another schema or policy is bypassed.
+    `replaces_cache`, only the incremental cache of the same schema and policy is used.
     """
     directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
 
@@ -78,7 +78,9 @@ def load_site_dataset(
             rules_path=rules_path,
         )
         cache = open_cache(cache_directory) if cache_directory and not replaces_cache else None
-        uses_cache = replaces_cache or (cache and cache.header.schema_key == source.schema_key)
+        uses_cache = replaces_cache or (
+            cache and cache.header.event_files and cache.header.schema_key == source.schema_key
+        )
         return _load_through_cache(source, cache_directory if uses_cache else None)
 
     dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)

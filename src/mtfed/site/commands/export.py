@@ -57,7 +57,7 @@ def read_shared_export(state: SiteState, *, tag: str | None, is_offline: bool = 
 def _load_adaptation_dataset(
     state: SiteState, configuration: SiteConfiguration, export: Export
 ) -> SiteDataset:
-    """The running site's feature cache is used unless it is that of another schema or policy."""
+    """A large site's feature cache is used, unless it is that of another schema or policy."""
     tasks, policy = (
         export.manifest.settings.tasks,
         ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks),
