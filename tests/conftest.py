@@ -57,16 +57,17 @@ def small_cohort(tmp_path_factory):
 async def start_cluster(small_cohort, tmp_path):
     """`await start_cluster(replica_count=1, site_count=0, options=None, **settings)` gives a `LocalCluster`.
 
-    `settings` replace fields of the small cohort's `FederationConfiguration`. The pace is continuous.
+    `settings` replace fields of the small cohort's `FederationConfiguration`. The pace is continuous,
+    and only `last_version=None` lets the federation idle.
     """
-    indexes = itertools.count()
+    indexes, defaults = itertools.count(), {"pace": "continuous", "last_version": 10**9}
     async with contextlib.AsyncExitStack() as stack:
 
         async def start(*, replica_count=1, site_count=0, options=None, **settings):
             directory = tmp_path / f"cluster-{next(indexes)}"
             directory.mkdir()
             federation = read_toml(small_cohort / "federation.toml", FederationConfiguration)
-            federation = msgspec.structs.replace(federation, **{"pace": "continuous", **settings})
+            federation = msgspec.structs.replace(federation, **(defaults | settings))
             federation_path = directory / "federation.toml"
             federation_path.write_bytes(format_toml(federation))
             cluster = await stack.enter_async_context(

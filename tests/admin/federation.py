@@ -19,6 +19,7 @@ def write_federation(directory, **settings):
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "features.csv").write_text("code,mean,std\n" + "".join(f"{code},0,1\n" for code in CODES))
     defaults = {"name": "wuyan", "features": "features.csv", "pace": "continuous", "tasks": TASKS}
+    defaults["last_version"] = 10**9  # Without one, a converged federation idles.
     path = directory / "federation.toml"
     path.write_text(tomli_w.dumps(defaults | settings), encoding="utf-8")
     return path

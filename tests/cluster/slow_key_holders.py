@@ -2,7 +2,7 @@
 
 import asyncio
 
-from mtfed.coordinator.rounds import driver, envelopes
+from mtfed.coordinator.rounds import envelopes, round_logic
 from mtfed.site.rounds import key_holding
 from tests.cluster.broken_builds.patching import wrap_attribute
 
@@ -12,7 +12,7 @@ TIMEOUT_SECONDS = 10.0
 
 def prepare_fork():
     envelopes._MAXIMUM_BATCH_LENGTH = 1
-    driver.compute_answer_timeout = lambda *_: TIMEOUT_SECONDS
+    round_logic.compute_answer_timeout = lambda *_: TIMEOUT_SECONDS
 
     @wrap_attribute(key_holding, "_add_envelopes")
     async def add_envelopes(original, held_round, batch):

@@ -127,7 +127,7 @@ async def test_a_round_continues_without_a_paused_key_holder_before_it_counts_as
     await cluster.wait_for_version(2)
     outcomes = {site.site_id: site.outcome for site in (await cluster.admin.get_status()).sites}
     holder.resume()
-    assert outcomes == dict.fromkeys(cluster.sites, "included") | {holder.name: "stalled"}
+    assert outcomes == dict.fromkeys(cluster.sites, "included") | {holder.name: "late"}
 
 
 async def test_a_round_waits_for_a_silent_key_holder_while_a_replica_is_silent(start_cluster):

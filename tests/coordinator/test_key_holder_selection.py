@@ -11,10 +11,10 @@ from mtfed.aggregation.answers import DisputedEnvelopeError
 from mtfed.coordinator.rounds.holder_selection import select_key_holders
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
-    can_answer,
     compute_answer_timeout,
 )
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.coordinator.rounds.round_logic import Finish
 from mtfed.masking.holder import KeyRing
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import RefusalReason
@@ -23,6 +23,7 @@ from mtfed.protocol.settings import SiteSettings
 from mtfed.protocol.site_api import Caller, Phase, PollRequest
 from mtfed.storage.records import WrongAnswer
 from tests.aggregation.federation import Federation
+from tests.coordinator.test_round_logic import create_machine, create_plan, create_receipts
 
 
 def create_context(now):
@@ -75,6 +76,15 @@ def create_ranked_sites(site_ids):
     return Sites({site_id: 16_000 >> index for index, site_id in enumerate(site_ids)})
 
 
+def can_answer(holders, answered_sites, table, context, pace="fixed"):
+    terms = MaskingTerms(round_number=1, base_model_hash=hash_bytes(b""), key_holders=holders, segments={})
+    plan = create_plan(dict.fromkeys("abc", ("common",)), pace=pace)
+    decision = create_machine(msgspec.structs.replace(plan, masking=terms), table).decide_finish(
+        context, create_receipts(plan, "abc"), answered_sites, sealed_at=0, unchecked_holders=()
+    )
+    return decision is not Finish.FORCE
+
+
 def test_key_holders_are_distinct_running_sites_with_valid_keys_on_the_fastest_links():
     sites = Sites({"a": 1000, "b": 50_000, "c": 900_000, "d": None, "e": 9000, "f": 50_000})
     sites.record_poll("b", instance_id=2, rate=50_000)
@@ -122,6 +132,15 @@ def test_a_round_waits_for_silent_key_holders_while_a_replica_is_unreachable():
     sites = Sites(dict.fromkeys("abc"))
     context = dataclasses.replace(create_context(20), has_unreachable_peer=True)
     assert can_answer(sites.select_holders(), (), sites.table, context)
+
+
+def test_at_continuous_pace_it_waits_only_until_they_could_have_reached_another_replica():
+    sites = Sites(dict.fromkeys("abc"))
+    for site_id in "abc":
+        sites.table.record_delivery(Caller(site_id=site_id, known_version=None, instance_id=1), 1)
+    for now, expected in ((8.9, True), (9, False)):
+        context = dataclasses.replace(create_context(now), has_unreachable_peer=True)
+        assert can_answer(sites.select_holders(), (), sites.table, context, "continuous") is expected
 
 
 def test_a_key_that_its_site_may_have_deleted_is_not_named():

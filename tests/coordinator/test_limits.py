@@ -191,7 +191,6 @@ def test_an_overload_is_detected_from_the_delays_of_timers(delays, is_overloaded
     assert (started_at, detector.lacks_cpu_time) == (0.0 if is_overloaded else None, lacks_cpu_time)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a round's deadline passes during an overload")
 async def test_an_overload_gets_no_round_of_running_sites_refused(start_cluster):
     options = ClusterOptions(replica_modules=["tests.coordinator.request_backlog"])
     cluster = await start_cluster(site_count=2, last_version=1, options=options)

@@ -1,4 +1,4 @@
-"""The rules by which a round waits for a site. Round 5 opens at time 100."""
+"""The rules by which a round waits for a site at the fixed pace. Round 5 opens at time 100."""
 
 import itertools
 import math
@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.coordinator.rounds.presence import compute_backoff
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
+from tests.coordinator.test_round_logic import create_machine, create_plan
 
 SITE = Caller(site_id="a", known_version=None, instance_id=1)
 SECOND_PROCESS = Caller(site_id="a", known_version=None, instance_id=2)
@@ -31,9 +33,15 @@ def list_awaited_times(table, *times, quorum=1, **options):
     for now in times:
         for request_time in (50, now):
             table.record_request(OTHER_SITE, Phase.IDLE, create_context(request_time, opened_at=50))
-        if "a" in table.select_awaited_sites(["a", "b"], create_context(now, **options), quorum=quorum):
+        machine = create_machine(create_plan(dict.fromkeys("ab", ("common",)), encoder_quorum=quorum), table)
+        if "a" in machine.list_awaited_sites(create_context(now, **options)):
             awaited_times.append(now)
     return awaited_times
+
+
+def record_miss(table, context, *, wait_seconds):
+    if backoff := compute_backoff(table, "a", context, wait_seconds=wait_seconds):
+        table.set_backoff("a", backoff)
 
 
 def merge_tables(destination, source):
@@ -142,7 +150,7 @@ def test_a_process_that_was_absent_when_the_round_opened_is_awaited_in_the_next(
 
 def test_a_backoff_outlasts_any_number_of_restarts():
     table = create_table()
-    table.record_miss("a", create_context(102), wait_seconds=30)
+    record_miss(table, create_context(102), wait_seconds=30)
     for now in range(110, 170, 10):
         process = Caller(site_id="a", known_version=None, instance_id=now)
         table.record_request(process, Phase.IDLE, create_context(now))
@@ -152,23 +160,23 @@ def test_a_backoff_outlasts_any_number_of_restarts():
 
 def test_only_a_repeated_absence_without_an_update_in_between_starts_a_backoff():
     table = create_table()
-    table.record_miss("a", create_context(114.1), wait_seconds=13)
+    record_miss(table, create_context(114.1), wait_seconds=13)
     table.record_request(SITE, Phase.TRAINING, create_context(115, round_number=6, opened_at=114.5))
     assert list_awaited_times(table, 116, round_number=7, opened_at=115.5) == [116]
-    table.record_miss("a", create_context(128.5, round_number=7, opened_at=115.5), wait_seconds=13)
+    record_miss(table, create_context(128.5, round_number=7, opened_at=115.5), wait_seconds=13)
     assert table.get_backoff("a").ends_at == 128.5 + 8 * 13
 
 
 def test_a_wait_for_an_absent_site_after_a_restart_of_the_replica_is_no_miss():
     table = create_table()
-    table.record_miss("a", create_context(213, opened_at=200, outage=(-math.inf, 200)), wait_seconds=13)
+    record_miss(table, create_context(213, opened_at=200, outage=(-math.inf, 200)), wait_seconds=13)
     assert table.get_backoff("a").miss_count == 0
 
 
 def test_a_backoff_after_missed_default_deadlines_ends_within_an_hour():
     table = create_table()
     for round_number in range(5, 10):
-        table.record_miss("a", create_context(102, round_number=round_number), wait_seconds=500)
+        record_miss(table, create_context(102, round_number=round_number), wait_seconds=500)
     assert table.get_backoff("a").ends_at == 102 + 3600
 
 
@@ -178,16 +186,16 @@ def test_the_next_rounds_wait_for_a_starting_process_for_5_seconds_and_start_no_
     table.record_request(SITE, phase, create_context(101))
     assert list_awaited_times(table, 102) == []
     assert list_awaited_times(table, 105.9, 106, round_number=6, opened_at=102) == [105.9]
-    table.record_miss("a", create_context(106, round_number=6, opened_at=102), wait_seconds=4)
+    record_miss(table, create_context(106, round_number=6, opened_at=102), wait_seconds=4)
     assert table.get_backoff("a").miss_count == 0
 
 
 def test_a_wait_for_a_catch_up_starts_a_backoff_only_if_the_site_is_gone():
     table = create_table()
     table.record_request(SITE, Phase.DOWNLOADING, create_context(102, latest_version=4))
-    table.record_miss("a", create_context(103), wait_seconds=30)
+    record_miss(table, create_context(103), wait_seconds=30)
     assert table.get_backoff("a").miss_count == 0
-    table.record_miss("a", create_context(115), wait_seconds=30)
+    record_miss(table, create_context(115), wait_seconds=30)
     assert table.get_backoff("a").miss_count == 1
 
 
@@ -200,7 +208,7 @@ def test_sites_get_time_to_reconnect_after_an_outage_of_the_cluster():
 def test_a_site_that_delays_rounds_in_vain_is_skipped_for_longer_each_time_until_it_delivers():
     table, skipped_seconds = create_table(), []
     for round_number in range(5, 10):
-        table.record_miss("a", create_context(102, round_number=round_number), wait_seconds=10)
+        record_miss(table, create_context(102, round_number=round_number), wait_seconds=10)
         skipped_seconds += [table.get_backoff("a").ends_at - 102]
     assert skipped_seconds == [20, 80, 320, 1280, 1280]
     assert list_awaited_times(table, 103, round_number=10) == []

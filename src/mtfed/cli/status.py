@@ -92,6 +92,8 @@ def _describe_activity(status: ClusterStatus) -> str:
     site_count = sum(bool(site.label_counts) for site in status.sites)
     if site_count < status.required_site_count:
         return f"Waiting for sites: {site_count} of {status.required_site_count} have registered a task."
+    if status.seconds_to_next_round and status.settings.pace == "continuous":
+        return f"Idle: the next round opens at any change, or in {status.seconds_to_next_round:.0f} s."
     if status.seconds_to_next_round:
         return f"The next round opens in {status.seconds_to_next_round:.0f} s."
     return "Waiting for the next round."

@@ -33,6 +33,8 @@ MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
 HEARTBEAT_SECONDS = 3.0
 """A replica holds a heartbeat for this long, and the site then sends the next one."""
+FIRST_HEARTBEAT_SECONDS = 1.0
+"""After a poll. Work that ends sooner needs no heartbeat."""
 ENVELOPE_WAIT_SECONDS = 2.0
 
 LabelCounts = Annotated[dict[Name, PositiveCount], Meta(max_length=256)]
@@ -245,6 +247,8 @@ class PollRequest(Struct, frozen=True, kw_only=True):
     key_offer: KeyOffer | None = None
     """It lets a plan name the process as a key holder."""
     uplink_kilobits_per_second: PositiveCount | None = None
+    requested_round: Count = 0
+    """An idle federation opens this round, because the site has started, returned or loaded new files."""
 
 
 PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)

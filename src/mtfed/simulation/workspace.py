@@ -115,7 +115,7 @@ def _override_settings(
     source_keys = tomllib.loads(source_path.read_text(encoding="utf-8-sig")).keys()
     overrides: dict[str, Any] = {
         "pace": scenario.pace,
-        "last_version": scenario.last_version,
+        "last_version": scenario.last_version or 10**9,  # Without one, a converged federation idles.
         "minimum_site_count": min(source.minimum_site_count, site_count),
     }
     if "seed" not in source_keys:

@@ -173,7 +173,7 @@ class SiteClient(Failover):
     async def get_federation(self) -> site_api.FederationResponse:
         return await self.call_endpoint(site_api.GET_FEDERATION, Empty())
 
-    async def poll_coordinator(self, *, handled_round: int) -> PollResponse:
+    async def poll_coordinator(self, *, handled_round: int, requested_round: int = 0) -> PollResponse:
         """Wait for a version or an assignment.
 
         A silent replica is noticed only after the wait, which is therefore short during a round and ends
@@ -190,6 +190,7 @@ class SiteClient(Failover):
         )
         request = PollRequest(
             handled_round=handled_round,
+            requested_round=requested_round,
             wait_seconds=wait_seconds,
             key_offer=key_offer,
             uplink_kilobits_per_second=self.link.kilobits_per_second,

@@ -33,6 +33,7 @@ from mtfed.site.rounds.exclusion import ExclusionGuard
 from mtfed.site.rounds.participation import Participation
 from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
+from mtfed.site.rounds.requests import RoundRequests
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, TrainerCache
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
 from mtfed.site.versions.catch_up import CatchUp
@@ -99,6 +100,7 @@ class _SiteLoop:
         self._exclusion_guard = ExclusionGuard(state, client, self._store, progress)
         self._epoch = 0
         self._handled_round = 0
+        self._requests = RoundRequests()
         self._registration = RegisterTasksRequest(label_counts={})
         self._spending: BudgetSpending | None = None
         """The coordinator's copy."""
@@ -183,7 +185,9 @@ class _SiteLoop:
         """Return False if `federation` is out of date."""
         self._progress.enter_phase(Phase.IDLE)
         with self._retainer.permit_downloads():
-            response = await self._client.poll_coordinator(handled_round=self._handled_round)
+            response = await self._client.poll_coordinator(
+                handled_round=self._handled_round, requested_round=self._requests.round_number
+            )
         response_time = time.monotonic()
         assignment = response.assignment
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
@@ -214,7 +218,9 @@ class _SiteLoop:
         self._failure = None
         if assignment is None:
             with contextlib.suppress(DeclineError):
-                await self._prepare_trainer(federation)
+                trainer = await self._prepare_trainer(federation)
+                last_round = max(response.latest.round_number, self._handled_round)
+                self._requests.record_idle_poll(trainer.data.admission, last_round)
         elif assignment.base_model_hash == response.latest.model_hash:
             await self._answer_assignment(
                 federation, assignment, response_time + assignment.seconds_remaining
@@ -269,6 +275,8 @@ class _SiteLoop:
         else:
             if not await self._participation.answer_assignment(assignment, trainer, deadline=deadline):
                 return
+            if self._participation.acknowledged_round == assignment.round_number:
+                self._requests.record_update(trainer.data.admission, assignment.round_number)
             if trainer.label_checker.withheld_tasks is not None:
                 self._withheld_tasks = trainer.label_checker.withheld_tasks
             await self._register_label_counts(federation)

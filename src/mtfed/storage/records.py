@@ -146,6 +146,12 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     """No longer written."""
     wrong_answers: dict[Name, WrongAnswer] = {}
     """The last one of each key holder that is still avoided, so that a new leader avoids it too."""
+    planned_revision: Count = 0
+    """The revision of the settings and the sites from which the round was planned."""
+    quiet_round_count: Count = 0
+    """The consecutive validation rounds, up to this one, before which nothing had changed."""
+    is_idle: bool = False
+    """Whether the leader has found that the next round would only repeat this one."""
 
     @property
     def last_finished_round(self) -> int:

@@ -26,6 +26,11 @@ def get_member(plan: RoundPlan, site_id: str) -> Member:
     return plan.members[site_id]
 
 
+def compute_target_seconds(plan: RoundPlan) -> float:
+    """Return the time in which a site should download, train and upload at continuous pace."""
+    return _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
+
+
 def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
     """Return the part of `plan` that concerns `site_id`, in time independent of the member count."""
     member = get_member(plan, site_id)
@@ -37,7 +42,6 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         for task, share in normalize_weights(shares).items()
     }
     noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
-    target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
     training = plan.settings.training
     if training.reduced_noise_factor < 1 and not member.allows_reduced_encoder_noise:
         # The plan counts on all of this site's noise, even if it has consented since.
@@ -68,7 +72,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         label_counts=member.label_counts | member.uncapped_counts,
         trains_only_inputs=plan.trains_only_inputs,
         clip_factor=plan.settings.aggregation.clip_factor,
-        target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
+        target_seconds=compute_target_seconds(plan) if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
         directive=DEFAULT_LEARNER.direct_site(plan, directive),
     )

@@ -1,13 +1,17 @@
 """The requests that a replica holds open: polls for a version or an assignment, and heartbeats."""
 
+import asyncio
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
+from mtfed.protocol.base import encode
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
@@ -19,7 +23,7 @@ from mtfed.protocol.site_api import (
     PollRequest,
     PollResponse,
 )
-from mtfed.storage.records import RoundState
+from mtfed.storage.records import ROUND_KEY, RoundState
 from mtfed.updates.assignments import create_assignment
 
 
@@ -31,6 +35,7 @@ class Polling:
     _peers: Peers
     _check_access: Callable[[str], None]
     """Takes a site's ID, and raises if the site is revoked or this replica cannot serve it."""
+    _waking_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         if request.handled_round == PASSIVE_POLL.handled_round:
@@ -43,6 +48,15 @@ class Polling:
         finally:
             self._monitor.record_poll_end(site)
 
+    async def _end_idling(self) -> None:
+        """Concurrent polls share one write. If that fails, the site's next poll repeats it."""
+        async with self._waking_lock:
+            if (record := self._view.round).is_idle:
+                await self._view.swap_records(
+                    conditions=self._view.get_conditions(ROUND_KEY),
+                    puts={ROUND_KEY: encode(replace(record, is_idle=False, quiet_round_count=0))},
+                )
+
     async def answer_heartbeat(self, site: AuthenticatedSite, request: HeartbeatRequest) -> HeartbeatResponse:
         """Hold the request, so that also a proxy that pools its connections passes on the site's exit."""
 
@@ -53,15 +67,20 @@ class Polling:
             site, request.phase, uplink_kilobits_per_second=request.uplink_kilobits_per_second
         )
         deadline = time.monotonic() + HEARTBEAT_SECONDS
+        self._monitor.record_heartbeat_end(site, deadline)
         while get_closed_round() <= request.closed_round:
             if not await self._view.round_changed.wait(deadline - time.monotonic()):
                 break
+        else:
+            self._monitor.record_heartbeat_end(site, time.monotonic())
         return HeartbeatResponse(closed_round=get_closed_round(), masking=await self._find_held_terms(site))
 
     async def _wait_for_change(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         view, arrival_time = self._view, time.monotonic()
         settings, tags = view.settings, view.tags
         while settings is view.settings and tags is view.tags:
+            if view.round.is_idle and request.requested_round > view.round.round_number:
+                await self._end_idling()
             record = view.round
             if site.lacks_version(record.latest.version) or await self._find_plan(
                 site, request.handled_round
@@ -103,11 +122,7 @@ class Polling:
         record = self._view.round
         plan = None if record.state is RoundState.FINISHED else await self._history.find_plan(record)
         terms = plan.masking if plan else None
-        if terms is None or site.site_id not in terms.holder_ids:
-            return None
-        if terms.key_holders[terms.holder_ids.index(site.site_id)].instance_id == site.caller.instance_id:
-            self._monitor.watch_key_holder(site, terms.round_number)
-        return terms
+        return terms if terms is not None and site.site_id in terms.holder_ids else None
 
     async def _find_plan(self, site: AuthenticatedSite, handled_round: int) -> RoundPlan | None:
         """Return the plan of the open round, if the site has yet to answer it."""

@@ -257,7 +257,6 @@ class SiteRoutes:
     async def _list_envelopes(
         self, site: AuthenticatedSite, request: site_api.EnvelopesRequest
     ) -> site_api.EnvelopesResponse:
-        self._monitor.watch_key_holder(site, request.round_number, is_serving=True)
         if request.round_number == self._view.round.round_number:
             batch_count = self._relay.count_received_batches(request)
             self._monitor.table.record_envelope_progress(site.caller, request.round_number, batch_count)

@@ -5,6 +5,7 @@ from collections.abc import Container, Mapping, Sequence
 
 from mtfed.aggregation.planning import select_label_counts
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.coordinator.rounds.presence import REPEATED_MISS_COUNT
 from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.endpoint import RELEASE
@@ -194,6 +195,15 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         alerts.append(
             f"two processes ran with one identity within the last hour: {format_names(duplicated)}. Have the "
             "site stop the copy of its state directory or, if it has none, replace its key"
+        )
+    if late := [
+        site.site_id
+        for site in sites
+        if site.phase and table.get_backoff(site.site_id).miss_count >= REPEATED_MISS_COUNT
+    ]:
+        alerts.append(
+            f"sites run but keep missing rounds, which now seldom wait for them: {format_names(late)}. Have "
+            'them check their CPU and their link, or use `pace = "fixed"` with a longer `round_seconds`'
         )
     if diverged := [site.site_id for site in sites if site.decline_reason is DeclineReason.DIVERGED_HISTORY]:
         alerts.append(

@@ -3,15 +3,38 @@
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
+_QUIET_ROUND_COUNT = 2
+"""The sites' label checks need the second one."""
+_IDLE_ROUND_SECONDS = 600.0
+"""An idle federation has rounds this far apart at least. They show absences, and end a cycle's deferral."""
+
+
+def count_quiet_rounds(previous: RoundRecord, *, is_validation: bool, changed_revision: int) -> int:
+    """Return the `quiet_round_count` of the round after `previous`."""
+    is_committed = previous.latest.round_number == previous.round_number
+    is_quiet = is_validation and is_committed and changed_revision <= previous.planned_revision
+    return previous.quiet_round_count + 1 if is_quiet else 0
+
+
+def starts_idling(previous: RoundRecord, record: SettingsRecord, *, quiet_round_count: int) -> bool:
+    """Return whether to postpone the next round. One who sets `last_version` waits for that version."""
+    is_unbounded = record.settings.pace == "continuous" and record.settings.last_version is None
+    return is_unbounded and quiet_round_count > _QUIET_ROUND_COUNT and not previous.is_idle
+
 
 def get_seconds_to_next_round(
-    previous: RoundRecord, record: SettingsRecord, *, age_seconds: float
+    previous: RoundRecord, record: SettingsRecord, *, age_seconds: float, changed_revision: int = 0
 ) -> float | None:
-    """Return when a round follows the finished round `previous`, which opened `age_seconds` ago, if ever."""
+    """Return when a round follows the finished round `previous`, which opened `age_seconds` ago, if ever.
+
+    `changed_revision` is that of the last change of the settings or of a site.
+    """
     settings = record.settings
     has_ended = settings.last_version is not None and previous.latest.version >= settings.last_version
     if record.is_paused or has_ended:
         return None
+    if previous.plan_hash and previous.is_idle and changed_revision <= previous.planned_revision:
+        return max(0.0, max(settings.round_seconds, _IDLE_ROUND_SECONDS) - age_seconds)
     if previous.plan_hash is None or settings.pace == "continuous":
         return 0.0
     return max(0.0, settings.round_seconds - age_seconds)
@@ -19,6 +42,8 @@ def get_seconds_to_next_round(
 
 def get_idle_seconds(previous: RoundRecord, record: SettingsRecord, *, age_seconds: float) -> float:
     """Return the time for which the schedule needs no leader after the finished round `previous`."""
+    if previous.is_idle:  # A change can end that at any time.
+        return 0.0
     seconds = get_seconds_to_next_round(previous, record, age_seconds=age_seconds)
     return 0.0 if seconds is None or record.migration_hash else seconds
 

@@ -68,8 +68,10 @@ class ClusterView:
     round: RoundRecord
 
     def __init__(self, *, timeout_seconds: float, minimum_extension_seconds: float) -> None:
-        self._minimum_extension_seconds = minimum_extension_seconds
+        self.minimum_extension_seconds = minimum_extension_seconds
         self.revision = 0
+        self.changed_revision = 0
+        """That of the last change of the settings or of a site."""
         self.leader: LeaderRecord | None = None
         self.sites: dict[str, SiteRecord] = {}
         self.receipts: dict[str, Receipt] = {}
@@ -105,14 +107,17 @@ class ClusterView:
 
     def get_seconds_to_next_round(self) -> float | None:
         return schedule.get_seconds_to_next_round(
-            self.round, self.settings, age_seconds=self.round_age_seconds
+            self.round,
+            self.settings,
+            age_seconds=self.round_age_seconds,
+            changed_revision=self.changed_revision,
         )
 
     def get_seconds_remaining(self, plan: RoundPlan) -> float:
         return schedule.get_seconds_remaining(
             plan,
             age_seconds=self.round_age_seconds,
-            minimum_extension_seconds=self._minimum_extension_seconds,
+            minimum_extension_seconds=self.minimum_extension_seconds,
         )
 
     def get_conditions(self, *keys: str) -> dict[str, int]:
@@ -279,6 +284,8 @@ class ClusterView:
             self._key_revisions.pop(key, None)
         else:
             self._key_revisions[key] = revision
+        if key == records.SETTINGS_KEY or key.startswith(records.SITE_PREFIX):
+            self.changed_revision = max(self.changed_revision, revision)
         if key.startswith(records.RECEIPT_PREFIX):
             _update_table(self.receipts, key, value, Receipt)
         elif key.startswith(records.ANSWER_PREFIX):

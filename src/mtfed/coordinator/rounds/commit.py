@@ -165,6 +165,7 @@ class RoundCommitter:
             record,
             round_number=result.round_number,
             state=RoundState.FINISHED,
+            is_idle=False,
             latest=result.version or record.latest,
             tasks_below_minimum=() if result.version else record.tasks_below_minimum,
         )

@@ -15,22 +15,16 @@ from mtfed.aggregation.protection import SitePolicy
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
-from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.holder_selection import select_key_holders
-from mtfed.coordinator.rounds.key_holders import (
-    KeyHolderHistory,
-    can_answer,
-    compute_answer_timeout,
-    count_received_batches,
-    is_answering,
-    needs_answers,
-)
+from mtfed.coordinator.rounds.key_holders import KeyHolderHistory
 from mtfed.coordinator.rounds.migrations import Migrator
+from mtfed.coordinator.rounds.round_logic import Finish, get_required_site_count
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import decode, encode, hash_bytes
@@ -43,7 +37,7 @@ from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import LAST_COMMAND_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
-_TICK_SECONDS = 0.2
+_TICK_SECONDS = 0.1
 _IDLE_SECONDS = 5.0
 _LOGGED_SITE_COUNT = 20
 _STEP_TIMEOUT_FACTOR = 10
@@ -73,13 +67,9 @@ class RoundDriver:
     _alerts: Alerts
 
     def __post_init__(self) -> None:
-        self._wait_times = round_logic.WaitTimes()
         self._refused_answers: list[Receipt] | None = None
         self._last_holders: dict[int, KeyHolders] = {}
         """Those of the last round that this replica has tried to finish, by its number."""
-        self._awaited_sites: set[str] = set()
-        self._next_check_time = 0.0
-        self._envelope_progress, self._envelope_progress_at = (0, 0), 0.0
 
     async def drive_rounds(self) -> NoReturn:
         failing_since: float | None = None
@@ -151,12 +141,12 @@ class RoundDriver:
 
     async def _open_round(self, previous: RoundRecord, conditions: dict[str, int]) -> None:
         view, history = self._view, self._history
-        settings = view.settings
+        settings, changed_revision = view.settings, view.changed_revision
         if view.get_seconds_to_next_round() != 0:
             return
         self._monitor.require_majority()
         label_counts, is_masked = view.select_members()
-        if len(label_counts) < round_logic.get_required_site_count(previous, settings, is_masked=is_masked):
+        if len(label_counts) < get_required_site_count(previous, settings, is_masked=is_masked):
             return
         quorums = view.compute_next_quorums()
         base = await history.get_manifest(previous.latest)
@@ -196,7 +186,17 @@ class RoundDriver:
                 ),
             )
             encoded_plan = encode(plan)
-            get_directive(decode(encoded_plan, RoundPlan))
+            cycle = get_directive(decode(encoded_plan, RoundPlan)).cycle
+        quiet_round_count = schedule.count_quiet_rounds(
+            previous,
+            is_validation=cycle.has_ended and not cycle.is_provisional,
+            changed_revision=changed_revision,
+        )
+        if schedule.starts_idling(previous, settings, quiet_round_count=quiet_round_count):
+            idle = replace(previous, is_idle=True)
+            if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(idle)}):
+                _logger.info("idling after round %d", previous.round_number)
+            return
         record = RoundRecord(
             round_number=plan.round_number,
             state=RoundState.OPEN,
@@ -206,6 +206,8 @@ class RoundDriver:
             settings_generation=settings.generation,
             tasks_below_minimum=previous.tasks_below_minimum,
             wrong_answers=previous.wrong_answers,
+            planned_revision=changed_revision,
+            quiet_round_count=quiet_round_count,
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)
@@ -226,90 +228,62 @@ class RoundDriver:
 
     async def _finish_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
-        # A receipt requires the open round's revision, so these are the receipts at the seal.
-        receipts, answers = view.get_sorted_receipts(), view.list_answers_by_revision()
-        expects_answer = False
+        answers = view.list_answers_by_revision()
+        decision = Finish.FORCE
         if (plan := await self._history.find_plan(record)) is not None:
             self._holder_history.last_terms = terms = plan.masking
             self._last_holders = {record.round_number: terms.key_holders} if terms else {}
             self._holder_history.answered_sites = answered_sites = [answer.site_id for answer in answers]
             context = self._monitor.get_context()
-            # The key holders' work grows with the number of sites, so the timeout starts when it ends.
-            progress = (
-                record.round_number,
-                count_received_batches(terms, self._monitor.table) if terms else 0,
+            decision = self._monitor.get_machine(plan, context).decide_finish(
+                context,
+                view.receipts,
+                answered_sites,
+                sealed_at=view.round_changed_at,
+                unchecked_holders=self._holder_history.list_unchecked_holders(terms) if terms else (),
             )
-            if progress > self._envelope_progress:
-                self._envelope_progress, self._envelope_progress_at = progress, context.now
-            started_at = max(view.round_changed_at, context.reconnected_at, self._envelope_progress_at)
-            waited_seconds = context.now - started_at
-            if terms is not None and waited_seconds < compute_answer_timeout(
-                terms, receipts, plan.settings.deadline_seconds
-            ):
-                expects_answer = can_answer(terms.key_holders, answered_sites, self._monitor.table, context)
-                unchecked_sites = self._holder_history.list_unchecked_holders(terms).difference(
-                    answered_sites
-                )
-                if len(receipts) >= plan.quorums.encoder and any(
-                    holder.site_id in unchecked_sites and is_answering(holder, self._monitor.table, context)
-                    for holder in terms.key_holders
-                ):
-                    return
-            is_short = needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
-            if expects_answer and (is_short or answers == self._refused_answers):
-                return
+        if view.round is not record or decision is Finish.WAIT:
+            return
+        if decision is Finish.TRY and answers == self._refused_answers:
+            return
+        # A receipt requires the open round's revision, so these are the receipts at the seal.
         if not await self._committer.finish_round(
-            record, conditions, receipts, answers, expects_answer=expects_answer
+            record, conditions, view.get_sorted_receipts(), answers, expects_answer=decision is Finish.TRY
         ):
             self._refused_answers = answers
 
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
         plan = await self._history.find_plan(record)
-        if plan is not None and (view.round is not record or not self._decide_seal(record, plan)):
+        if plan is not None and (view.round is not record or not self._decide_seal(plan)):
             return
         reach_failpoint(Failpoint.SEAL_DECIDED, record.round_number)
         sealed = replace(record, state=RoundState.SEALED)
         if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
             reach_failpoint(Failpoint.SEAL_WRITTEN, record.round_number)
 
-    def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:
+    def _decide_seal(self, plan: RoundPlan) -> bool:
         """Return whether to seal the round now. If so, record the sites that it waited for in vain."""
         view, monitor = self._view, self._monitor
-        context, receipt_count = monitor.get_context(), len(view.receipts)
-        # Every receipt wakes the driver, so checking each member every time would take quadratic time.
-        if context.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
+        context = monitor.get_context()
+        seal = monitor.get_machine(plan, context).decide_seal(
+            context,
+            has_outdated_quorums=lambda: bool(view.settings.migration_hash or view.has_lower_quorum()),
+        )
+        if seal is None:
             return False
-        self._next_check_time = context.now + _TICK_SECONDS
-        self._awaited_sites = set(monitor.list_awaited_sites(plan, context))
-        self._wait_times.record_awaited_sites(self._awaited_sites, context, receipt_count=receipt_count)
-        if not round_logic.should_seal_round(
-            plan,
-            receipt_count=receipt_count,
-            awaited_count=len(self._awaited_sites),
-            has_outdated_quorums=not self._awaited_sites and self._has_outdated_quorums(plan),
-            age_seconds=view.round_age_seconds,
-            minimum_extension_seconds=self._configuration.minimum_extension_seconds,
-        ):
-            return False
-        if receipt_count >= plan.quorums.encoder:
-            for site_id, wait_seconds in self._wait_times.seconds.items():
-                monitor.table.record_miss(site_id, context, wait_seconds=wait_seconds)
+        for site_id, backoff in seal.backoffs.items():
+            monitor.table.set_backoff(site_id, backoff)
         missing_sites = sorted(plan.members.keys() - view.receipts.keys())
         details = {
             "open_seconds": round(view.round_age_seconds, 3),
-            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(context), 3),
+            "seconds_since_last_receipt": round(seal.seconds_since_last_receipt, 3),
             "last_site": next(reversed(view.receipts), None),
             "missing_count": len(missing_sites),
             "missing_sites": missing_sites[:_LOGGED_SITE_COUNT],
         }
         _logger.info("sealing round %d", plan.round_number, extra=details)
         return True
-
-    def _has_outdated_quorums(self, plan: RoundPlan) -> bool:
-        if self._view.settings.migration_hash:
-            return True  # The sites may be unable to train the model that it replaces.
-        return len(self._view.receipts) < plan.quorums.encoder and self._view.has_lower_quorum()
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.coordinator.rounds.presence import OVERDUE_SECONDS
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, KeyHolder, KeyHolders
@@ -53,7 +54,8 @@ def select_key_holders(
         index, region = site_indexes[process.site_id], regions.get(process.site_id)
         shares_region = region is not None and any(regions.get(item.site_id) == region for item in holders)
         return (
-            context.now >= process.expires_at or process.is_disconnected,
+            context.now >= min(process.expires_at, process.due_at + OVERDUE_SECONDS)
+            or process.is_disconnected,
             refusal_counts.get(process.site_id, 0),
             process.phase in (Phase.CATCHING_UP, Phase.STALLED),
             shares_region,

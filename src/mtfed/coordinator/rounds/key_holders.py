@@ -5,19 +5,15 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.aggregation.answers import DisputedEnvelopeError
-from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.masking.shares import get_share_size
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import (
-    KEY_HOLDER_COUNT,
     REQUIRED_ANSWER_COUNT,
-    KeyHolder,
-    KeyHolders,
     MaskingTerms,
 )
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND
 from mtfed.storage.records import WrongAnswer
 
 _FAILOVER_SECONDS = 30.0
@@ -170,43 +166,3 @@ def compute_answer_timeout(
         if receipt.site_id in terms.holder_ids and receipt.uplink_kilobits_per_second
     ]
     return _FAILOVER_SECONDS + max([size / SLOWEST_BYTES_PER_SECOND, *transfer_seconds])
-
-
-def count_received_batches(terms: MaskingTerms, table: LivenessTable) -> int:
-    """Return how many batches of envelopes the round's key holders have received in all."""
-    instances = {(holder.site_id, holder.instance_id) for holder in terms.key_holders}
-    return sum(
-        process.envelope_progress[1]
-        for process in table.list_processes(terms.holder_ids)
-        if (process.site_id, process.instance_id) in instances
-        and process.envelope_progress[0] == terms.round_number
-    )
-
-
-def can_answer(
-    holders: KeyHolders, answered_sites: Collection[str], table: LivenessTable, context: RoundContext
-) -> bool:
-    """Whether another answer can come from a process that has its key, and make enough answers in all."""
-    running = {
-        (process.site_id, process.instance_id)
-        for process in table.list_processes(holder.site_id for holder in holders)
-        if context.now < process.expires_at
-    }
-    count = sum(
-        holder.site_id in answered_sites
-        or (holder.site_id, holder.instance_id) in running
-        or table.is_silent_since_outage(holder.site_id, context)
-        for holder in holders
-    )
-    possible_count = KEY_HOLDER_COUNT if context.is_recovering or context.has_unreachable_peer else count
-    return possible_count >= max(REQUIRED_ANSWER_COUNT, len(answered_sites) + 1)
-
-
-def is_answering(holder: KeyHolder, table: LivenessTable, context: RoundContext) -> bool:
-    """Whether the process that has the key is connected and shows no sign of a fault."""
-    return any(
-        process.instance_id == holder.instance_id
-        and context.now < process.expires_at
-        and not (process.is_disconnected or process.failure_reason or process.phase is Phase.STALLED)
-        for process in table.list_processes([holder.site_id])
-    )

@@ -1,17 +1,14 @@
-"""Which sites are running, and which of them a round waits for. Pure: the caller supplies the time.
+"""What the replicas know about the sites' processes. Pure: the caller supplies the time.
 
-The rule: a round waits for a member that was ready when the round started, for as long as it keeps working.
-A process is ready from its first poll until it falls behind or is absent when a round opens. A site for
-which a round waited in vain is not ready during a backoff that is proportional to that wait. A process
-that has just started gets a few seconds to become ready, since short rounds would otherwise outrun it.
+A process is ready from its first poll until it falls behind or is absent when a round opens.
 
-This decides only when a round seals, when a cycle is repeated and what the status shows, so it is kept
+This affects only when a round seals, when a cycle is repeated and what the status shows, so it is kept
 outside the metadata store. journal/liveness.md explains the constants.
 """
 
 import itertools
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Self
 
@@ -19,20 +16,12 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, Struct
 from mtfed.protocol.masking import KeyOffer
-from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
+from mtfed.protocol.site_api import FIRST_HEARTBEAT_SECONDS, Caller, DeclineReason, Phase, PollRequest
 
 SILENCE_TIMEOUT_SECONDS = 13.0
 """A site is absent this long after its last request."""
 RECONNECT_TIMEOUT_SECONDS = 3.0
 """A site is absent this long after its connection closed, unless it has reached any replica again."""
-_READINESS_TOLERANCE_SECONDS = 3.0
-"""A process that is ready this long after the start of a round delays it by at most as much."""
-_STARTUP_SECONDS = 5.0
-"""Rounds that open after a process's first request wait for it until this long after that request."""
-_BACKOFF_FACTORS = (2, 8, 32, 128)
-"""The backoff as a multiple of the wait, by the number of misses since the site's last update."""
-_MAXIMUM_BACKOFF_SECONDS = 3600.0
-"""A repaired site is awaited again after this time, or after the first multiple of the wait if longer."""
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
 _TRAINING_DECLINE_REASONS = (
     DeclineReason.POLICY,
@@ -43,8 +32,6 @@ _TRAINING_DECLINE_REASONS = (
 """A site that delivers every validation round can give these in every training round."""
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
-_UNQUEUED_KILOBITS_PER_SECOND = 4000
-"""On a slower link a request can wait for over a second behind a piece of an upload."""
 _MAXIMUM_INSTANCE_COUNT = 3
 _DUPLICATE_OVERLAP_SECONDS = 5.0
 """The last request of a process that has exited can arrive this long after its successor's first."""
@@ -102,10 +89,18 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     offered_at: float = -math.inf
     offer_round: int = 0
     """The time and the current round of the poll that brought `key_offer`."""
+    heartbeat_ends_at: float = -math.inf
+    """When its last heartbeat is answered, at the latest."""
 
     @property
     def sent_at(self) -> float:
         return self.seen_at - self.delay_seconds
+
+    @property
+    def due_at(self) -> float:
+        """When a running process sends its next request, at the latest."""
+        first_heartbeat_at = self.timeout_started_at + FIRST_HEARTBEAT_SECONDS
+        return max(first_heartbeat_at, self.heartbeat_ends_at, self.transfer_ends_at)
 
     @property
     def expires_at(self) -> float:
@@ -121,6 +116,7 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
             "ready_at",
             "transfer_ends_at",
             "offered_at",
+            "heartbeat_ends_at",
         )
         backoff = replace(self.backoff, ends_at=self.backoff.ends_at + seconds)
         return replace(self, backoff=backoff, **{name: getattr(self, name) + seconds for name in names})
@@ -141,6 +137,14 @@ class RoundContext:
     """A gateway may keep sending that replica some requests, so a running site can seem absent."""
     reconnected_at: float = -math.inf
     """When the first site returned after the outage. Until then a gateway may not have noticed its end."""
+    disturbed_at: float = -math.inf
+    """The last time at which a replica was late, so that it may have had requests that this one lacks."""
+
+    @property
+    def may_hide_sites(self) -> bool:
+        """Whether a running site may be between two retries, which slow down while an outage lasts."""
+        retry_seconds = min(SILENCE_TIMEOUT_SECONDS, self.outage_ended_at - self.outage_started_at)
+        return self.now < max(self.reconnected_at, self.outage_ended_at) + retry_seconds
 
     @property
     def is_recovering(self) -> bool:
@@ -232,11 +236,9 @@ class LivenessTable:
         if previous and previous.transfer_ends_at > now:
             self._change_process(previous, transfer_ends_at=now, sequence=next(self._sequences))
 
-    def record_silence(self, site_id: str, instance_id: int) -> None:
-        """Record that a key holder has stopped asking for envelopes. Its next request undoes this."""
-        previous = self._find_observed_process(site_id, instance_id)
-        if previous and (previous.uplink_kilobits_per_second or 0) >= _UNQUEUED_KILOBITS_PER_SECOND:
-            self._change_process(previous, phase=Phase.STALLED, sequence=next(self._sequences))
+    def set_heartbeat_end(self, site_id: str, instance_id: int, ends_at: float) -> None:
+        if previous := self._find_observed_process(site_id, instance_id):
+            self._change_process(previous, heartbeat_ends_at=ends_at, sequence=next(self._sequences))
 
     def record_delivery(self, caller: Caller, round_number: int) -> None:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
@@ -251,29 +253,8 @@ class LivenessTable:
         if (previous := self._find_instance(caller)) and previous.declined_round <= round_number:
             self._change_process(previous, declined_round=round_number, decline_reason=reason)
 
-    def record_miss(self, site_id: str, context: RoundContext, *, wait_seconds: float) -> None:
-        """Record that the round waited `wait_seconds` after its last receipt for the site, and got no update.
-
-        A wait for a catch-up or a startup is no miss, because a backoff would put the site further behind.
-        Neither is a wait, after an outage of this replica, for a site that was already absent. A first miss
-        does not count the time in which the site was silent, so one absence costs no round after its end.
-        """
-        processes, wait_started_at = self.list_processes([site_id]), context.now - wait_seconds
-        if all(item.expires_at < wait_started_at for item in processes) or any(
-            _is_preparing(item, context) for item in processes
-        ):
-            return
-        miss_count = min(self.get_backoff(site_id).miss_count + 1, len(_BACKOFF_FACTORS))
-        awaited = [item for item in processes if item.first_seen_at <= wait_started_at]
-        if miss_count == 1:
-            wait_seconds -= min((_get_silent_seconds(item, context.now) for item in awaited), default=0.0)
-        limit_seconds = max(_MAXIMUM_BACKOFF_SECONDS, _BACKOFF_FACTORS[0] * wait_seconds)
-        backoff = Backoff(
-            missed_round=context.round_number,
-            miss_count=miss_count,
-            ends_at=context.now + min(_BACKOFF_FACTORS[miss_count - 1] * max(wait_seconds, 0), limit_seconds),
-        )
-        for previous in processes:
+    def set_backoff(self, site_id: str, backoff: Backoff) -> None:
+        for previous in self.list_processes([site_id]):
             self._change_process(previous, backoff=backoff)
 
     def get_backoff(self, site_id: str) -> Backoff:
@@ -283,39 +264,6 @@ class LivenessTable:
             backoff = max(backoff, process.backoff, key=lambda item: item.missed_round)
             delivered_round = max(delivered_round, process.delivered_round)
         return backoff if backoff.missed_round > delivered_round else Backoff()
-
-    def select_awaited_sites(
-        self, members: Collection[str], context: RoundContext, *, quorum: int
-    ) -> set[str]:
-        """Return the `members` that the open round waits for, unless they have a receipt.
-
-        The round starts when it has opened and `quorum` members are ready, since it cannot end without them.
-        """
-        running = [item for item in self.list_processes(members) if is_running(item, context)]
-        ready_times = sorted(process.ready_at for process in running)
-        started_at = max(
-            context.round_opened_at, ready_times[quorum - 1] if len(running) >= quorum else math.inf
-        )
-        cutoff_time = started_at + _READINESS_TOLERANCE_SECONDS
-
-        def is_awaited(process: ProcessRecord) -> bool:
-            if process.phase is Phase.STALLED or _has_answered(process, context.round_number):
-                return False
-            if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
-                return True
-            is_ready = process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING
-            return is_ready and process.phase is not Phase.CATCHING_UP
-
-        return {
-            process.site_id
-            for process in running
-            if is_awaited(process) and self.get_backoff(process.site_id).ends_at <= cutoff_time
-        } | {
-            site_id
-            for site_id in members
-            if (context.is_recovering and site_id not in self._sites)
-            or self.is_reconnecting(site_id, context)
-        }
 
     def list_offline_sites(self, members: Iterable[str], context: RoundContext) -> list[str]:
         """Return the `members` without a process that has worked since the round of `context` opened."""
@@ -359,6 +307,9 @@ class LivenessTable:
             for site_id, instances in self._sites.items()
             if any(itertools.starmap(is_overlapping, itertools.combinations(instances.values(), 2)))
         )
+
+    def has_site(self, site_id: str) -> bool:
+        return site_id in self._sites
 
     def has_process(self, caller: Caller) -> bool:
         return caller.instance_id in self._sites.get(caller.site_id, {})
@@ -447,23 +398,3 @@ def _compute_delay_seconds(previous: ProcessRecord, caller: Caller, now: float) 
         return 0.0
     elapsed_seconds = _MAXIMUM_CLOCK_RATIO * max(0, caller.uptime_seconds - previous.uptime_seconds)
     return max(0.0, now - previous.sent_at - elapsed_seconds)
-
-
-def _has_answered(process: ProcessRecord, round_number: int) -> bool:
-    return process.handled_round >= round_number or process.declined_round == round_number
-
-
-def _is_starting(process: ProcessRecord, time: float) -> bool:
-    return process.first_seen_at <= time < process.first_seen_at + _STARTUP_SECONDS
-
-
-def _is_preparing(process: ProcessRecord, context: RoundContext) -> bool:
-    """Whether the running `process` has spent the current round on a catch-up or on its startup."""
-    was_ready = process.ready_at <= context.round_opened_at + _READINESS_TOLERANCE_SECONDS
-    was_starting = _is_starting(process, context.round_opened_at) and not was_ready
-    return is_running(process, context) and (was_starting or process.catch_up_round == context.round_number)
-
-
-def _get_silent_seconds(process: ProcessRecord, now: float) -> float:
-    """Return the time since the last request of a process that has timed out or stalled, or else 0."""
-    return now - process.seen_at if now >= process.expires_at or process.phase is Phase.STALLED else 0.0

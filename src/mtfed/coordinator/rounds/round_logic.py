@@ -1,12 +1,43 @@
-"""When to open and when to seal a round. Pure functions: the driver supplies the time and does the I/O."""
+"""The decisions of one round: when to seal it, and when to finish it.
 
-from collections.abc import Iterable
+`RoundMachine` has no clock, socket or disk. The driver passes it the time, the receipts and the answers, and
+does the I/O. No decision affects safety, so a new leader starts with a new machine.
+See journal/liveness.md and journal/early-sealing.md.
+"""
+
+import enum
+import itertools
+import math
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
 
 from mtfed.coordinator.cluster.schedule import get_seconds_remaining
-from mtfed.coordinator.rounds.liveness import RoundContext
-from mtfed.protocol.masking import KEY_HOLDER_COUNT
-from mtfed.protocol.rounds import RoundPlan
+from mtfed.coordinator.rounds import presence
+from mtfed.coordinator.rounds.key_holders import compute_answer_timeout, needs_answers
+from mtfed.coordinator.rounds.liveness import Backoff, LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyHolder
+from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.site_api import Phase
 from mtfed.storage.records import RoundRecord, SettingsRecord
+from mtfed.updates.assignments import compute_target_seconds
+
+_REFERENCE_FRACTION = 0.8
+"""The time in which this fraction of the running members delivers is the round's reference time."""
+_SLOW_FACTOR = 1.5
+_SLOW_MARGIN_SECONDS = 0.5
+"""A site is slow beyond that multiple of the reference time, this margin and its transfers."""
+_TOLERATED_SLOW_ROUND_COUNT = 2
+"""A site that was slow in fewer of its last rounds is awaited until the round's target time at least."""
+_RARE_SITE_COUNT = 10
+_RARE_SITE_FRACTION = 0.25
+"""A rare task has at most this many sites, and at most this fraction of the members."""
+_TRANSFER_FACTOR = 2.0
+"""A step and an update, with a margin, take this multiple of the time of an update."""
+_SLOWEST_KILOBITS_PER_SECOND = 500
+"""A slower link gets only the time of this one."""
+_SCAN_INTERVAL_SECONDS = 1.0
 
 
 def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is_masked: bool) -> int:
@@ -15,46 +46,275 @@ def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is
     return max(count, KEY_HOLDER_COUNT) if is_masked else count
 
 
-def should_seal_round(
-    plan: RoundPlan,
-    *,
-    receipt_count: int,
-    awaited_count: int,
-    has_outdated_quorums: bool,
-    age_seconds: float,
-    minimum_extension_seconds: float,
-) -> bool:
-    """Whether to seal the open round, for which `awaited_count` sites are still working on an update.
+@dataclass(frozen=True, kw_only=True)
+class Seal:
+    backoffs: dict[str, Backoff]
+    """Those of the sites for which the round has waited in vain."""
+    seconds_since_last_receipt: float
 
-    Without its encoder quorum a round stays open for sites that may return, unless the administrator has
-    changed something, so that the next round would have a lower one.
+
+class Finish(enum.Enum):
+    """What to do with a sealed round."""
+
+    WAIT = enum.auto()
+    TRY = enum.auto()
+    """Commit it, but do not refuse it for a reason that another key holder's answer may remove."""
+    FORCE = enum.auto()
+    """Commit or refuse it."""
+
+
+class RoundMachine:
+    """A decision takes constant time while receipts arrive, because one awaited site suffices to wait.
+
+    `slow_round_counts` is passed from each round's machine to the next, which changes it.
     """
-    if receipt_count >= plan.quorums.encoder:
-        return awaited_count == 0 or age_seconds >= plan.settings.deadline_seconds
-    if has_outdated_quorums and awaited_count == 0:
-        return True
-    remaining_seconds = get_seconds_remaining(
-        plan, age_seconds=age_seconds, minimum_extension_seconds=minimum_extension_seconds
-    )
-    return remaining_seconds == 0
 
-
-class WaitTimes:
-    """How long one round has waited for each site since its last receipt."""
-
-    def __init__(self) -> None:
-        self._period: tuple[object, ...] = ()
-        self._started_at = 0.0
-        self.seconds: dict[str, float] = {}
-
-    def record_awaited_sites(
-        self, site_ids: Iterable[str], context: RoundContext, *, receipt_count: int
+    def __init__(
+        self,
+        plan: RoundPlan,
+        table: LivenessTable,
+        *,
+        is_revoked: Callable[[str], bool],
+        minimum_extension_seconds: float,
+        slow_round_counts: Counter[str],
     ) -> None:
-        period = (context.round_number, receipt_count, context.outage_ended_at)
-        if period != self._period:
-            self._period, self._started_at, self.seconds = period, context.now, {}
-        else:
-            self.seconds |= dict.fromkeys(site_ids, context.now - self._started_at)
+        self.plan = plan
+        self._table = table
+        self._is_revoked = is_revoked
+        self._minimum_extension_seconds = minimum_extension_seconds
+        self._slow_round_counts = slow_round_counts
+        self._is_continuous = plan.settings.pace == "continuous"
+        self._delivered_sites: set[str] = set()
+        self._missing_sites = deque(plan.members)
+        """The first was awaited at the last decision. A delivered site is removed when it becomes that."""
+        self._head_receipt_counts = Counter[str]()
+        self._update_size = 0
+        self._last_receipt_at = -math.inf
+        self._wait_seconds: dict[str, float] = {}
+        """How long the round has waited for each site since its last receipt or this replica's outage."""
+        self._slow_sites: set[str] = set()
+        self._scanned_at = -math.inf
+        self._cutoff_time = self._running_count = self._reference_seconds = math.inf
+        """They are known from the encoder quorum on, and the last one from `_REFERENCE_FRACTION`."""
+        self._batch_count, self._batch_received_at = 0, -math.inf
 
-    def get_elapsed_seconds(self, context: RoundContext) -> float:
-        return context.now - self._started_at
+    def record_receipts(self, receipts: dict[str, Receipt], context: RoundContext) -> None:
+        """`receipts` has all of the round's receipts by site, and the new ones last."""
+        count = len(receipts)
+        for receipt in itertools.islice(reversed(receipts.values()), count - len(self._delivered_sites)):
+            self._delivered_sites.add(receipt.site_id)
+            self._head_receipt_counts.update(receipt.summary.tasks)
+            self._update_size = max(self._update_size, receipt.size)
+            self._last_receipt_at, self._wait_seconds = context.now, {}
+            if receipt.site_id in self._slow_round_counts and not self._is_slow(receipt.site_id, context):
+                del self._slow_round_counts[receipt.site_id]
+        if count >= self.plan.quorums.encoder and self._running_count == math.inf:
+            self._measure_members(context)
+        if count >= _REFERENCE_FRACTION * self._running_count and self._is_continuous:
+            self._reference_seconds = min(self._reference_seconds, context.now - context.round_opened_at)
+
+    def decide_seal(self, context: RoundContext, *, has_outdated_quorums: Callable[[], bool]) -> Seal | None:
+        """Return None while the round stays open.
+
+        Without its encoder quorum it stays open for sites that may return, unless the administrator has
+        changed something, so that the next round would have a lower one or a migrated model. An outage
+        or an overload of this replica postpones its end.
+        """
+        age_seconds = context.now - context.round_opened_at
+        started_at = max(self._last_receipt_at, context.outage_ended_at, context.round_opened_at)
+        is_scan_due = context.now >= max(started_at, self._scanned_at) + _SCAN_INTERVAL_SECONDS
+        self._scanned_at = context.now if is_scan_due else self._scanned_at
+        if len(self._delivered_sites) < self.plan.quorums.encoder:
+            remaining_seconds = get_seconds_remaining(
+                self.plan, age_seconds=age_seconds, minimum_extension_seconds=self._minimum_extension_seconds
+            )
+            is_obsolete = is_scan_due and not self._find_awaited_site(context) and has_outdated_quorums()
+            is_due = is_obsolete or not (remaining_seconds or context.is_recovering)
+            return Seal(backoffs={}, seconds_since_last_receipt=context.now - started_at) if is_due else None
+        awaited_site = self._find_awaited_site(context)
+        if awaited_site and age_seconds < self.plan.settings.deadline_seconds:
+            site_ids = self.list_awaited_sites(context) if is_scan_due else [awaited_site]
+            self._wait_seconds |= dict.fromkeys(site_ids, context.now - started_at)
+            self._slow_sites.update(site_id for site_id in site_ids if self._is_slow(site_id, context))
+            return None
+        return self._create_seal(context, context.now - started_at)
+
+    def list_awaited_sites(self, context: RoundContext) -> list[str]:
+        """Return the members that the open round waits for. It takes time in proportion to the members."""
+        cutoff_time = self._compute_cutoff_time(self._list_running_processes(context), context)
+        return [site_id for site_id in self._missing_sites if self._is_awaited(site_id, context, cutoff_time)]
+
+    def decide_finish(
+        self,
+        context: RoundContext,
+        receipts: Mapping[str, Receipt],
+        answered_sites: Sequence[str],
+        *,
+        sealed_at: float,
+        unchecked_holders: Collection[str],
+    ) -> Finish:
+        """The round waits for the answers that it needs, and for those of connected `unchecked_holders`."""
+        if (terms := self.plan.masking) is None or len(receipts) < self.plan.quorums.encoder:
+            return Finish.FORCE
+        # The key holders' work grows with the number of sites, so the timeout starts when it ends.
+        batch_count = sum(
+            process.envelope_progress[1]
+            for holder in terms.key_holders
+            for process in self._iterate_holder_processes(holder)
+            if process.envelope_progress[0] == terms.round_number
+        )
+        if batch_count > self._batch_count:
+            self._batch_count, self._batch_received_at = batch_count, context.now
+        waited_seconds = context.now - max(sealed_at, context.reconnected_at, self._batch_received_at)
+        held_receipts = [receipts[site_id] for site_id in terms.holder_ids if site_id in receipts]
+        if waited_seconds >= compute_answer_timeout(
+            terms, held_receipts, self.plan.settings.deadline_seconds
+        ):
+            return Finish.FORCE
+        silent_holders = [holder for holder in terms.key_holders if holder.site_id not in answered_sites]
+        if any(
+            holder.site_id in unchecked_holders and self._is_answering(holder, context)
+            for holder in silent_holders
+        ):
+            return Finish.WAIT
+        possible_count = sum(self._can_answer(holder, context) for holder in silent_holders)
+        if possible_count < max(REQUIRED_ANSWER_COUNT - len(answered_sites), 1):
+            return Finish.FORCE
+        is_short = needs_answers(self.plan, receipt_count=len(receipts), answer_count=len(answered_sites))
+        return Finish.WAIT if is_short else Finish.TRY
+
+    def _create_seal(self, context: RoundContext, elapsed_seconds: float) -> Seal:
+        backoffs = {}
+        for site_id, seconds in self._wait_seconds.items():
+            is_slow = self._is_slow(site_id, context) and self._is_always_slow(site_id)
+            if backoff := presence.compute_backoff(
+                self._table, site_id, context, wait_seconds=seconds, is_slow=is_slow
+            ):
+                backoffs[site_id] = backoff
+        self._slow_round_counts.update(self._slow_sites)
+        self._slow_sites = set()  # The seal's write can fail, and the decision is then repeated.
+        return Seal(backoffs=backoffs, seconds_since_last_receipt=elapsed_seconds)
+
+    def _find_awaited_site(self, context: RoundContext) -> str | None:
+        sites = self._missing_sites
+        for _ in range(len(sites)):
+            if sites[0] in self._delivered_sites:
+                sites.popleft()
+            elif self._is_awaited(sites[0], context, self._cutoff_time):
+                return sites[0]
+            else:
+                sites.rotate(-1)
+        return None
+
+    def _is_awaited(self, site_id: str, context: RoundContext, cutoff_time: float) -> bool:
+        """A member is awaited if it was ready when the round started, for as long as it keeps working."""
+        table = self._table
+        if site_id in self._delivered_sites or self._is_revoked(site_id):
+            return False
+        if not (processes := table.list_processes([site_id])) and context.is_recovering:
+            return True
+        if self._is_continuous:
+            processes = [process for process in processes if not self._is_absent(process, context)]
+            if table.has_site(site_id) and not processes:
+                return False
+        if table.is_reconnecting(site_id, context):
+            return True
+        if table.get_backoff(site_id).ends_at > cutoff_time or self._is_too_slow(site_id, context):
+            return False
+        return any(
+            is_running(process, context) and presence.is_working(process, context, cutoff_time=cutoff_time)
+            for process in processes
+        )
+
+    def _is_absent(self, process: ProcessRecord, context: RoundContext) -> bool:
+        return presence.is_lost(process, context) or (
+            presence.is_overdue(process, context, transfer_seconds=self._get_transfer_seconds(process))
+            and not self._lacks_head_quorum(process.site_id)
+        )
+
+    def _is_too_slow(self, site_id: str, context: RoundContext) -> bool:
+        if not self._is_slow(site_id, context) or self._lacks_head_quorum(site_id):
+            return False
+        if not self._rare_tasks.isdisjoint(self.plan.members[site_id].label_counts):
+            return False
+        is_past_target = context.now - context.round_opened_at >= compute_target_seconds(self.plan)
+        return is_past_target or self._is_always_slow(site_id)
+
+    def _is_slow(self, site_id: str, context: RoundContext) -> bool:
+        """A large site has proportionally more time, because its update is worth as much more."""
+        if self._reference_seconds == math.inf or context.may_hide_sites:
+            return False
+        size_factor = max(self._count_subjects(site_id) / self._reference_subject_count, 1)
+        processes = self._table.list_processes([site_id])
+        seconds = max(map(self._get_transfer_seconds, processes), default=0.0) + _SLOW_MARGIN_SECONDS
+        seconds += _SLOW_FACTOR * size_factor * self._reference_seconds
+        return context.now - max(context.round_opened_at, context.disturbed_at) >= seconds
+
+    def _is_always_slow(self, site_id: str) -> bool:
+        return self._slow_round_counts[site_id] >= _TOLERATED_SLOW_ROUND_COUNT
+
+    def _lacks_head_quorum(self, site_id: str) -> bool:
+        quorums, tasks = self.plan.quorums.heads, self.plan.members[site_id].label_counts
+        return any(
+            self._head_receipt_counts[task] < quorums[task] <= self._site_counts[task] for task in tasks
+        )
+
+    def _get_transfer_seconds(self, process: ProcessRecord) -> float:
+        rate = max(process.uplink_kilobits_per_second or 0, _SLOWEST_KILOBITS_PER_SECOND)
+        return _TRANSFER_FACTOR * self._update_size / (125 * rate)
+
+    def _count_subjects(self, site_id: str) -> int:
+        member = self.plan.members[site_id]
+        return max([*member.label_counts.values(), *member.uncapped_counts.values()])
+
+    @cached_property
+    def _reference_subject_count(self) -> int:
+        counts = sorted(map(self._count_subjects, self.plan.members))
+        return counts[math.ceil(_REFERENCE_FRACTION * len(counts)) - 1]
+
+    @cached_property
+    def _site_counts(self) -> Counter[str]:
+        return Counter(task for member in self.plan.members.values() for task in member.label_counts)
+
+    @cached_property
+    def _rare_tasks(self) -> set[str]:
+        limit = min(_RARE_SITE_COUNT, _RARE_SITE_FRACTION * len(self.plan.members))
+        return {task for task, count in self._site_counts.items() if count <= limit}
+
+    def _measure_members(self, context: RoundContext) -> None:
+        running = self._list_running_processes(context)
+        self._cutoff_time = self._compute_cutoff_time(running, context)
+        self._running_count = len(self._delivered_sites.union(process.site_id for process in running))
+
+    def _list_running_processes(self, context: RoundContext) -> list[ProcessRecord]:
+        return [item for item in self._table.list_processes(self.plan.members) if is_running(item, context)]
+
+    def _compute_cutoff_time(self, running: Collection[ProcessRecord], context: RoundContext) -> float:
+        """The round starts when it has opened and a quorum is ready, since it cannot end without that."""
+        ready_times, quorum = sorted(process.ready_at for process in running), self.plan.quorums.encoder
+        ready_at = ready_times[quorum - 1] if len(running) >= quorum else math.inf
+        return max(context.round_opened_at, ready_at) + presence.READINESS_TOLERANCE_SECONDS
+
+    def _iterate_holder_processes(self, holder: KeyHolder) -> Iterator[ProcessRecord]:
+        processes = self._table.list_processes([holder.site_id])
+        return (process for process in processes if process.instance_id == holder.instance_id)
+
+    def _can_answer(self, holder: KeyHolder, context: RoundContext) -> bool:
+        """Whether the process that has the key may be running."""
+        processes = list(self._iterate_holder_processes(holder))
+        if self._is_continuous and any(presence.is_lost(process, context) for process in processes):
+            return False
+        return (
+            context.is_recovering
+            or context.has_unreachable_peer
+            or any(context.now < process.expires_at for process in processes)
+            or self._table.is_silent_since_outage(holder.site_id, context)
+        )
+
+    def _is_answering(self, holder: KeyHolder, context: RoundContext) -> bool:
+        """Whether the process that has the key is connected and shows no sign of a fault."""
+        return any(
+            context.now < min(process.expires_at, process.due_at + presence.OVERDUE_SECONDS)
+            and not (process.is_disconnected or process.failure_reason or process.phase is Phase.STALLED)
+            for process in self._iterate_holder_processes(holder)
+        )

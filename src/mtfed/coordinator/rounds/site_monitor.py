@@ -4,11 +4,11 @@ import asyncio
 import math
 import secrets
 import time
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
-from aiohttp import web
 from msgspec.structs import asdict
 
 from mtfed.coordinator.cluster.peers import Peers
@@ -20,6 +20,7 @@ from mtfed.coordinator.rounds.liveness import (
     RoundContext,
 )
 from mtfed.coordinator.rounds.overload import OverloadDetector
+from mtfed.coordinator.rounds.round_logic import RoundMachine
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
@@ -36,8 +37,10 @@ from mtfed.protocol.site_api import (
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
-_SILENT_CHECK_COUNT = 10
-"""For a key holder. Unlike a time, a count does not include a pause of this replica."""
+_LATE_SECONDS = 0.75
+"""A replica is late if it has not checked its connections, or answered a report, for this long."""
+_LOST_PEER_SECONDS = 15.0
+"""The sites have left a replica that is silent for this long."""
 _IDLE_INTERVAL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 _SILENT_PEER_SECONDS = 1.0
@@ -68,11 +71,16 @@ class LivenessResponse(Struct, frozen=True, kw_only=True):
 REPORT_LIVENESS = Endpoint("/v1/peer/liveness", LivenessReport, LivenessResponse)
 
 
+class SiteConnection(Protocol):
+    @property
+    def connected(self) -> bool: ...
+
+
 @dataclass(frozen=True)
 class AuthenticatedSite:
     caller: Caller
     public_key: bytes
-    connection: web.RequestHandler
+    connection: SiteConnection
 
     @property
     def site_id(self) -> str:
@@ -88,15 +96,14 @@ class SiteMonitor:
         self.overload_detector = OverloadDetector()
         self._view = view
         self._peers = peers
-        self._connections: dict[tuple[str, int], web.RequestHandler] = {}
-        self._transfer_connections: dict[tuple[str, int], web.RequestHandler] = {}
-        self._key_holder_checks: dict[tuple[str, int, int], int] = {}
-        """The checks since the last request for envelopes, by site, instance and round."""
+        self._connections: dict[tuple[str, int], SiteConnection] = {}
+        self._transfer_connections: dict[tuple[str, int], SiteConnection] = {}
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
         self._unreachable_peers: dict[str, float] = {}
         """The time of each one's first failure since its last response."""
-        self._responding_peers: set[str] = set()
-        """The peers that have answered a report since the last check."""
+        self._checked_at = self._disturbed_at = -math.inf
+        self._machine: RoundMachine | None = None
+        self._slow_round_counts = Counter[str]()
         self._checked = Signal()
         self._contact_times: dict[str, float] = {}
         self._synchronized_at = -math.inf
@@ -124,6 +131,7 @@ class SiteMonitor:
         has_had_contact = self._outage[1] < self._first_contact_at < now - _MAXIMUM_RECONNECTION_SECONDS
         self.table.is_complete |= has_had_contact or view.round.round_number == 0
         reconnected_at = self._first_contact_at if self._first_contact_at > self._outage[1] else now
+        self._detect_late_replicas(now)
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
@@ -133,7 +141,15 @@ class SiteMonitor:
             outage_ended_at=self._outage[1],
             has_unreachable_peer=bool(self._unreachable_peers),
             reconnected_at=min(reconnected_at, self._outage[1] + _MAXIMUM_GATEWAY_SECONDS),
+            disturbed_at=self._disturbed_at,
         )
+
+    def _detect_late_replicas(self, now: float) -> None:
+        silences = (now - contact_time for contact_time in self._contact_times.values())
+        if now - self._checked_at > _LATE_SECONDS or any(
+            _LATE_SECONDS < seconds < _LOST_PEER_SECONDS for seconds in silences
+        ):
+            self._disturbed_at = now
 
     def require_majority(self, *, tolerated_seconds: float = 0.0) -> None:
         """Raise `UnavailableError` if too few peers answer for the replicas' tables to be complete."""
@@ -194,14 +210,25 @@ class SiteMonitor:
                     f"repeat the command in {math.ceil(remaining_seconds)} s"
                 )
 
+    def get_machine(self, plan: RoundPlan, context: RoundContext) -> RoundMachine:
+        """Return the machine of the round of `plan`, with its receipts if that is the current round."""
+        view = self._view
+        if self._machine is None or self._machine.plan.round_number != plan.round_number:
+            self._machine = RoundMachine(
+                plan,
+                self.table,
+                is_revoked=lambda site_id: view.sites[site_id].is_revoked,
+                minimum_extension_seconds=view.minimum_extension_seconds,
+                slow_round_counts=self._slow_round_counts,
+            )
+        if (view.round.round_number, view.round.state) == (plan.round_number, RoundState.OPEN):
+            self._machine.record_receipts(view.receipts, context)
+        return self._machine
+
     def list_awaited_sites(self, plan: RoundPlan, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for."""
-        site_ids = self.table.select_awaited_sites(plan.members, context, quorum=plan.quorums.encoder)
-        return [
-            site_id
-            for site_id in site_ids - self._view.receipts.keys()
-            if not self._view.sites[site_id].is_revoked
-        ]
+        is_current = plan.round_number == self._view.round.round_number
+        return self.get_machine(plan, context).list_awaited_sites(context) if is_current else []
 
     def record_request(
         self,
@@ -237,28 +264,8 @@ class SiteMonitor:
         if self._connections.get(key) is site.connection:
             self.table.start_timeout(*key, time.monotonic(), is_disconnected=False)
 
-    def watch_key_holder(
-        self, site: AuthenticatedSite, round_number: int, *, is_serving: bool = False
-    ) -> None:
-        """Once it has its terms, a key holder `is_serving`: it keeps asking for envelopes until the seal."""
-        key = (site.site_id, site.caller.instance_id, round_number)
-        if is_serving or key not in self._key_holder_checks:
-            self._key_holder_checks[key] = 0
-
-    def _check_key_holders(self) -> None:
-        """A check counts only if every peer responds, because a key holder may be waiting for any one."""
-        view = self._view
-        are_peers_responding = self._responding_peers >= self._unreported_sites.keys()
-        self._responding_peers.clear()
-        for key, count in list(self._key_holder_checks.items()):
-            site_id, instance_id, round_number = key
-            is_open = view.round.round_number == round_number and view.round.state is RoundState.OPEN
-            if not is_open or site_id in view.receipts:
-                del self._key_holder_checks[key]
-            elif are_peers_responding:
-                self._key_holder_checks[key] = count + 1
-                if count == _SILENT_CHECK_COUNT:
-                    self.table.record_silence(site_id, instance_id)
+    def record_heartbeat_end(self, site: AuthenticatedSite, ends_at: float) -> None:
+        self.table.set_heartbeat_end(site.site_id, site.caller.instance_id, ends_at)
 
     def record_protocol_mismatch(self, identity: CallerIdentity) -> None:
         caller = Caller(**asdict(identity), known_version=None, failure_reason=DeclineReason.OUTDATED_RELEASE)
@@ -275,7 +282,8 @@ class SiteMonitor:
         )
 
     def _merge_processes(self, peer_name: str, processes: Iterable[ProcessRecord]) -> None:
-        self._contact_times[peer_name] = now = time.monotonic()
+        self._detect_late_replicas(now := time.monotonic())
+        self._contact_times[peer_name] = now
         for process in processes:
             self.table.merge_process(process.shift_times(now))
 
@@ -292,7 +300,8 @@ class SiteMonitor:
                 self.table.end_transfer(*key, time.monotonic())
             for key in _remove_closed_connections(self._connections):
                 self.table.start_timeout(*key, time.monotonic(), is_disconnected=True)
-            self._check_key_holders()
+            self._detect_late_replicas(now := time.monotonic())
+            self._checked_at = now
             changed_sites = self.table.take_changed_sites()
             for site_ids in self._unreported_sites.values():
                 site_ids |= changed_sites
@@ -311,9 +320,8 @@ class SiteMonitor:
         while True:
             await self._checked.wait(_IDLE_INTERVAL_SECONDS)
             is_silent = time.monotonic() > self._contact_times.get(name, -math.inf) + _SILENT_PEER_SECONDS
-            if not (
-                unreported_sites or self._key_holder_checks or is_silent or name in self._unreachable_peers
-            ):
+            is_round_running = self._view.round.state is not RoundState.FINISHED
+            if not (unreported_sites or is_round_running or is_silent or name in self._unreachable_peers):
                 continue
             site_ids = list(unreported_sites)
             unreported_sites.clear()
@@ -340,7 +348,6 @@ class SiteMonitor:
             self._unreachable_peers.setdefault(name, time.monotonic())
             return None
         self._unreachable_peers.pop(name, None)
-        self._responding_peers.add(name)
         self._merge_processes(name, response.processes)
         return response
 
@@ -350,7 +357,7 @@ class SiteMonitor:
         return tuple(item.shift_times(-now) for item in self.table.list_processes(site_ids))
 
 
-def _remove_closed_connections(connections: dict[T, web.RequestHandler]) -> list[T]:
+def _remove_closed_connections(connections: dict[T, SiteConnection]) -> list[T]:
     keys = [key for key, connection in connections.items() if not connection.connected]
     for key in keys:
         del connections[key]

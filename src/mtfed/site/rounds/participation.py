@@ -74,6 +74,7 @@ class Participation:
         self._progress = progress
         self.last_decline: DeclineError | None = None
         """The answer to the last assignment, if the site declined it."""
+        self.acknowledged_round = 0
 
     async def resume_upload(self, epoch: int) -> int:
         """Finish the upload that a crash or an error interrupted. Return its round number, or 0."""
@@ -232,6 +233,7 @@ class Participation:
                 raise
         else:
             reach_failpoint(Failpoint.SITE_RECEIPT_RECEIVED, round_number)
+            self.acknowledged_round = round_number
             self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
         self._state.pending_update_path.unlink(missing_ok=True)
         return True

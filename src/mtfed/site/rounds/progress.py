@@ -12,7 +12,7 @@ from typing import NoReturn
 
 from mtfed.protocol import site_api
 from mtfed.protocol.errors import MtfedError
-from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
+from mtfed.protocol.site_api import FIRST_HEARTBEAT_SECONDS, HEARTBEAT_SECONDS, HeartbeatRequest, Phase
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.client import SiteClient
 from mtfed.site.rounds.key_holding import KeyHolding
@@ -21,8 +21,6 @@ COMPUTATION_TIMEOUT_SECONDS = 10.0
 """Loading or training that reports no progress for this long is stalled."""
 _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
 _TRANSFER_TIMEOUT_SECONDS = 30.0
-_FIRST_HEARTBEAT_SECONDS = 1.0
-"""Work that ends sooner needs no heartbeat."""
 
 _logger = logging.getLogger(__name__)
 
@@ -117,7 +115,7 @@ class PhaseTracker:
         failure_count = 0
         while True:
             await self._is_busy.wait()
-            if (delay_seconds := self._idle_time + _FIRST_HEARTBEAT_SECONDS - time.monotonic()) > 0:
+            if (delay_seconds := self._idle_time + FIRST_HEARTBEAT_SECONDS - time.monotonic()) > 0:
                 await asyncio.sleep(delay_seconds)
             elif self.phase is not Phase.IDLE:
                 url = client.url

@@ -1,0 +1,112 @@
+"""Whether a round may still expect something from one process of a site. Pure functions.
+
+At the fixed pace a process is present until it times out. At continuous pace, where every second of a wait
+delays training, it is present only until its next request is overdue. See journal/early-sealing.md.
+"""
+
+from mtfed.coordinator.rounds.liveness import (
+    Backoff,
+    LivenessTable,
+    ProcessRecord,
+    RoundContext,
+    is_running,
+)
+from mtfed.protocol.site_api import Phase
+
+READINESS_TOLERANCE_SECONDS = 3.0
+"""A process that is ready this long after the start of a round delays it by at most as much."""
+OVERDUE_SECONDS = 1.75
+"""It covers a new connection over a long distance, and the report to the leader."""
+REPEATED_MISS_COUNT = 2
+"""The status names a site that has this many misses since its last update."""
+
+_FAILOVER_SECONDS = 8.0
+"""A site leaves a replica that has not answered its request for 7 s."""
+_STARTUP_SECONDS = 5.0
+"""Rounds that open after a process's first request wait for it until this long after that request."""
+_BACKOFF_FACTORS = (2, 8, 32, 128)
+"""The backoff as a multiple of the wait, by the number of misses since the site's last update."""
+_MAXIMUM_BACKOFF_SECONDS = 3600.0
+"""A repaired site is awaited again after this time, or after the first multiple of the wait if longer."""
+
+
+def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: float) -> bool:
+    """Whether a running `process` owes the open round an update. It must have been ready by `cutoff_time`."""
+    has_answered = (
+        process.handled_round >= context.round_number or process.declined_round == context.round_number
+    )
+    if has_answered or process.phase is Phase.STALLED:
+        return False
+    if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
+        return True
+    is_ready = process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING
+    return is_ready and process.phase is not Phase.CATCHING_UP
+
+
+def is_lost(process: ProcessRecord, context: RoundContext) -> bool:
+    """Whether `process` would have made its next request by now, even by way of another replica."""
+    return (
+        _has_regular_requests(process)
+        and context.now >= process.due_at + _FAILOVER_SECONDS
+        and not context.may_hide_sites
+    )
+
+
+def is_overdue(process: ProcessRecord, context: RoundContext, *, transfer_seconds: float) -> bool:
+    """Whether its next request is late although every replica responds. A transfer can hold that back."""
+    due_at = process.timeout_started_at if process.is_disconnected else process.due_at + transfer_seconds
+    return (
+        _has_regular_requests(process)
+        and context.now >= max(due_at, process.transfer_ends_at, context.disturbed_at) + OVERDUE_SECONDS
+        and not context.may_hide_sites
+    )
+
+
+def compute_backoff(
+    table: LivenessTable, site_id: str, context: RoundContext, *, wait_seconds: float, is_slow: bool = False
+) -> Backoff | None:
+    """Return the backoff of a site that a round awaited in vain for `wait_seconds` after its last receipt.
+
+    A wait for a catch-up or a startup is no miss, because a backoff would put the site further behind.
+    Neither is a wait, after an outage of this replica, for a site that was already absent. A first miss
+    does not count the time in which the site was silent, so one absence costs no round after its end.
+    A site that `is_slow` has already delayed earlier rounds.
+    """
+    processes, wait_started_at = table.list_processes([site_id]), context.now - wait_seconds
+    if all(item.expires_at < wait_started_at for item in processes) or (
+        not is_slow and any(_is_preparing(item, context) for item in processes)
+    ):
+        return None
+    miss_count = max(table.get_backoff(site_id).miss_count + 1, REPEATED_MISS_COUNT * is_slow)
+    miss_count = min(miss_count, len(_BACKOFF_FACTORS))
+    if miss_count == 1:
+        awaited = [item for item in processes if item.first_seen_at <= wait_started_at]
+        wait_seconds -= min((_get_silent_seconds(item, context.now) for item in awaited), default=0.0)
+    limit_seconds = max(_MAXIMUM_BACKOFF_SECONDS, _BACKOFF_FACTORS[0] * wait_seconds)
+    return Backoff(
+        missed_round=context.round_number,
+        miss_count=miss_count,
+        ends_at=context.now + min(_BACKOFF_FACTORS[miss_count - 1] * max(wait_seconds, 0), limit_seconds),
+    )
+
+
+def _has_regular_requests(process: ProcessRecord) -> bool:
+    """Imports, compilation and reads of the data can block a site's event loop."""
+    return process.delivered_round > 0 and process.phase is not Phase.LOADING
+
+
+def _is_starting(process: ProcessRecord, time: float) -> bool:
+    return process.first_seen_at <= time < process.first_seen_at + _STARTUP_SECONDS
+
+
+def _is_preparing(process: ProcessRecord, context: RoundContext) -> bool:
+    """Whether the running `process` has spent the current round on a catch-up or on its startup."""
+    was_ready = process.ready_at <= context.round_opened_at + READINESS_TOLERANCE_SECONDS
+    was_starting = _is_starting(process, context.round_opened_at) and not was_ready
+    return is_running(process, context) and (was_starting or process.catch_up_round == context.round_number)
+
+
+def _get_silent_seconds(process: ProcessRecord, now: float) -> float:
+    """Return the time since the last request of a process that is overdue or stalled, or else 0."""
+    is_silent = process.is_disconnected or now >= process.due_at or process.phase is Phase.STALLED
+    return now - process.seen_at if is_silent else 0.0

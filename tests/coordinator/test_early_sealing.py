@@ -1,0 +1,136 @@
+"""At continuous pace, a round waits neither for a silent site nor for one that is always far slower."""
+
+import math
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.protocol.rounds import Member
+from mtfed.protocol.site_api import HEARTBEAT_SECONDS, Caller, Phase
+from mtfed.updates.assignments import compute_target_seconds
+from tests.coordinator.test_round_logic import create_machine, create_plan, create_receipts
+
+TICKS_PER_SECOND = 10
+ROUND_INTERVAL = 1000
+"""In seconds. No backoff of these tests lasts from one round to the next."""
+
+
+class Federation:
+    """Sites 0 to 6 have the rare task. The sites from `first_slow_link` on have 1 Mbps."""
+
+    def __init__(self, site_count, *, first_slow_link=math.inf, pace="continuous"):
+        site_tasks = {str(index): ("common", "rare")[: 1 + (index < 7)] for index in range(site_count)}
+        plan = create_plan(site_tasks, encoder_quorum=site_count // 2, head_quorum=5, pace=pace)
+        self.plan = replace(plan, settings=replace(plan.settings, round_seconds=600))
+        self.table, self.slow_round_counts = LivenessTable(1), Counter()
+        self.rates = {site: 1000 if int(site) >= first_slow_link else 100_000 for site in site_tasks}
+        self.callers = {site: Caller(site_id=site, known_version=None, instance_id=1) for site in site_tasks}
+
+    def run_round(self, seconds=None, *, silent=(), crashed=(), disturbed_until=-math.inf):
+        """Return the round's length and its missing sites. A site needs 1 s, unless it is in `seconds`."""
+        self.plan = plan = replace(self.plan, round_number=self.plan.round_number + 1)
+        opened_at, receipts = ROUND_INTERVAL * plan.round_number, {}
+        machine = create_machine(plan, self.table, self.slow_round_counts)
+        working = {site_id: (seconds or {}).get(site_id, 1) for site_id in plan.members}
+        for tick in range(-1, ROUND_INTERVAL * TICKS_PER_SECOND):
+            age = tick / TICKS_PER_SECOND
+            now, disturbed_at = opened_at + age, opened_at + min(age, disturbed_until)
+            context = RoundContext(now, plan.round_number, opened_at, 0, -99, -99, disturbed_at=disturbed_at)
+            for site_id, duration in list(working.items()):
+                self._advance_site(site_id, tick, context)
+                if tick == 0 and site_id in crashed:
+                    self.table.start_timeout(site_id, 1, now, is_disconnected=True)
+                if tick == 0 and site_id in (*silent, *crashed):
+                    del working[site_id]
+                elif age >= duration:
+                    receipts |= create_receipts(plan, [site_id])
+                    self.table.record_delivery(self.callers[site_id], plan.round_number)
+                    del working[site_id]
+            machine.record_receipts(receipts, context)
+            if seal := machine.decide_seal(context, has_outdated_quorums=lambda: False):
+                for site_id, backoff in seal.backoffs.items():
+                    self.table.set_backoff(site_id, backoff)
+                return age, plan.members.keys() - receipts.keys()
+        raise AssertionError("the round was not sealed")
+
+    def _advance_site(self, site_id, tick, context):
+        caller, rate = self.callers[site_id], self.rates[site_id]
+        if tick <= 0:
+            self.table.record_request(caller, Phase.IDLE, context, uplink_kilobits_per_second=rate)
+        elif tick % (HEARTBEAT_SECONDS * TICKS_PER_SECOND) == TICKS_PER_SECOND:
+            self.table.record_request(caller, Phase.TRAINING, context)
+            self.table.set_heartbeat_end(site_id, 1, context.now + HEARTBEAT_SECONDS)
+
+
+def start_federation(site_count=100, **options):
+    federation = Federation(site_count, **options)
+    assert federation.run_round() == (1, set())
+    return federation
+
+
+def test_another_silent_site_in_each_round_costs_under_3_seconds_and_no_later_round():
+    federation = start_federation(10)
+    for site_id in "0987":
+        assert federation.run_round(silent={site_id}) == (2.8, {site_id})
+    assert federation.run_round({"9": 5}) == (5, set())
+
+
+def test_a_crashed_site_costs_under_2_seconds_on_any_link():
+    assert start_federation(first_slow_link=40).run_round(crashed={"50"}) == (1.8, {"50"})
+
+
+def test_at_the_fixed_pace_a_silent_site_is_awaited_until_its_timeout():
+    assert start_federation(pace="fixed").run_round(silent={"50"}) == (13, {"50"})
+
+
+def test_silent_sites_are_awaited_for_a_failover_if_a_head_needs_them_or_a_replica_is_late():
+    assert start_federation().run_round(silent=set("012"))[0] == 9
+    assert start_federation().run_round(silent={"50"}, disturbed_until=math.inf)[0] == 9
+    assert start_federation().run_round(silent={"50"}, disturbed_until=4)[0] == 5.8
+
+
+def test_a_site_that_is_always_slow_delays_two_rounds_and_counts_as_missing_repeatedly():
+    federation = start_federation(10)
+    rounds = [federation.run_round({"9": 20}) for _ in range(3)]
+    assert rounds == [(20, set()), (20, set()), (2.1, {"9"})]
+    assert federation.table.get_backoff("9").miss_count == 2
+    assert federation.run_round() == (1, set())
+    assert federation.run_round({"9": 20}) == (20, set())
+
+
+def test_a_large_federation_waits_for_an_unusually_slow_site_until_its_target_time():
+    assert start_federation().run_round({"50": 60}) == (compute_target_seconds(Federation(100).plan), {"50"})
+
+
+@pytest.mark.parametrize("site_id", ["0", "50"], ids=["of a rare task", "with 20 times the subjects"])
+def test_a_slow_site_whose_update_matters_is_always_awaited(site_id):
+    federation = start_federation()
+    large = Member(label_counts={"common": 500}, uncapped_counts={"common": 1000})
+    federation.plan = replace(federation.plan, members=federation.plan.members | {"50": large})
+    assert [federation.run_round({site_id: 20}) for _ in range(4)] == [(20, set())] * 4
+
+
+@pytest.mark.parametrize("first_slow_link", [40, 90])
+def test_healthy_sites_on_slow_links_are_in_99_percent_of_their_rounds(first_slow_link):
+    federation, generator = start_federation(first_slow_link=first_slow_link), random.Random(0)
+    missing_count = 0
+    for _ in range(20):
+        seconds = {
+            site_id: 1.5 * generator.lognormvariate(0, 0.3) + 1500 / rate
+            for site_id, rate in federation.rates.items()
+        }
+        missing_count += len(federation.run_round(seconds)[1])
+    assert missing_count <= 0.01 * 20 * (100 - first_slow_link)
+
+
+def test_a_decision_examines_one_site_while_receipts_arrive():
+    federation = start_federation(2000)
+    examined_counts, list_processes = [], federation.table.list_processes
+    federation.table.list_processes = lambda sites: (
+        examined_counts.append(len(sites)) or list_processes(sites)
+    )
+    federation.run_round({site_id: 0.1 + int(site_id) / 400 for site_id in federation.plan.members})
+    assert sum(examined_counts) < 1.2 * 2000
