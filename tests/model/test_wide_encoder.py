@@ -7,6 +7,7 @@ import pytest
 import torch
 
 from mtfed.codec import create_initial_model
+from mtfed.model.encoders import gated_block
 from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.gated_block import has_kernel
@@ -27,11 +28,14 @@ def embed_without_chunks(module, features):
     return hidden.view(len(hidden), 2, -1).mean(1) + units @ module.gated_projection
 
 
-@pytest.fixture(params=TOLERANCES)
-def precision(request):
-    if request.param == "bfloat16" and not has_kernel(torch.device("cpu")):
+@pytest.fixture(params=[*TOLERANCES, "tiles"])
+def precision(request, monkeypatch):
+    if request.param != "float32" and not has_kernel(torch.device("cpu")):
         pytest.skip("the CPU has no AVX-512 BF16")
-    return request.param
+    if request.param == "tiles" and not gated_block.has_tiles():
+        pytest.skip("the CPU has no AMX")
+    monkeypatch.setattr(gated_block, "has_tiles", lambda: request.param == "tiles")
+    return request.param.replace("tiles", "bfloat16")
 
 
 @pytest.fixture

@@ -11,8 +11,8 @@ from torch.nn import functional
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
-from mtfed.model.encoders.gated_block import GatedBlock, has_kernel
-from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE, run_block
+from mtfed.model.encoders.gated_block import GatedBlock, compile_block_kernel, has_kernel
+from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
 from mtfed.model.encoders.trained_tensors import RowAdapter
 from mtfed.protocol.definition import FeatureSpec, TensorSpec
 
@@ -233,7 +233,7 @@ class WideEncoder(BuiltinEncoder):
 
     def compile_kernels(self, device: torch.device) -> None:
         if has_kernel(device):
-            run_block(0, 0, *[torch.empty(0).numpy()] * 11)
+            compile_block_kernel()
 
     def forward(self, batch: Batch) -> Tensor:
         hidden = self._embed_codes(batch)

@@ -5,6 +5,7 @@ input and `expansion`. Adapters add to both products, and the backward pass reco
 journal/wide-encoder.md has the measurements.
 """
 
+import functools
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,7 +20,7 @@ from mtfed.codec.subspace import AxisHash
 from mtfed.model.encoders.device import has_bfloat16_instructions
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, run_block
 from mtfed.model.encoders.trained_tensors import RowAdapter, add_expansion, add_projection
-from mtfed.model.encoders.vectors import LANE_COUNT
+from mtfed.model.encoders.vectors import HAS_TILES, LANE_COUNT
 
 
 @dataclass(frozen=True)
@@ -105,7 +106,7 @@ class GatedBlock:
 
         def run_part(index: int) -> None:
             outputs = (result[index].flatten().numpy() for result in results)
-            run_block(bounds[index], bounds[index + 1], *arrays, *outputs)
+            run_block(bounds[index], bounds[index + 1], has_tiles(), *arrays, *outputs)
 
         run_tasks(run_part, range(thread_count), thread_count=thread_count)
         return [result.sum(0).mT.flatten(0, 1)[: len(hidden)] for result in results]
@@ -127,6 +128,16 @@ def has_kernel(device: torch.device) -> bool:
     """Return whether `device` has the kernel's instructions, and Numba compiles for this very CPU."""
     is_host_target = numba.config.CPU_NAME is None and numba.config.CPU_FEATURES is None  # type: ignore[attr-defined]
     return is_host_target and has_bfloat16_instructions(device)
+
+
+@functools.cache
+def has_tiles() -> bool:
+    """Return whether the CPU has AMX, and the operating system lets this process use it."""
+    return HAS_TILES and torch.cpu._init_amx()  # noqa: SLF001
+
+
+def compile_block_kernel() -> None:
+    run_block(0, 0, False, *[torch.empty(0).numpy()] * 11)
 
 
 def _pack_pairs(rows: Tensor) -> Tensor:

@@ -14,13 +14,19 @@ from mtfed.codec.kernels import CACHE_LINE_SIZE, align_buffer
 from mtfed.model.encoders.vectors import (
     LANE_COUNT,
     SUM_COUNT,
+    approximate_reciprocal,
     clip_vector,
+    configure_tiles,
     get_address,
     load_vector,
     multiply_pairs,
+    multiply_tiles,
     pack_pairs,
+    prefetch_line,
+    release_tiles,
     store_pairs,
     store_vector,
+    transpose_matrix,
 )
 from mtfed.runtime.compilation import compile_kernel
 
@@ -33,6 +39,7 @@ _GROUP_SIZE = 32
 _EXPANSION_SIZE = _GROUP_SIZE * INPUT_SIZE
 _PROJECTION_SIZE = _GROUP_SIZE * OUTPUT_SIZE
 _ACTIVATION_SIZE = _GROUP_SIZE * LANE_COUNT
+_LINE_LENGTH = CACHE_LINE_SIZE // 4
 
 
 @compile_kernel
@@ -42,17 +49,34 @@ def _allocate_scratch(size: int) -> Vector:
 
 @compile_kernel
 def _compute_tanh(values: Any) -> Any:
-    """The Padé approximant of order [7/6]. Its error is below 1e-4."""
+    """The Padé approximant of order [7/6]. Its error is below 2e-4."""
     values = clip_vector(values, -4.97, 4.97)
     square = values * values
     numerator = 135135 + square * (17325 + square * (378 + square))
-    return values * numerator / (135135 + square * (62370 + square * (3150 + square * 28)))
+    return (
+        values * numerator * approximate_reciprocal(135135 + square * (62370 + square * (3150 + square * 28)))
+    )
+
+
+@compile_kernel
+def _multiply_matrix(uses_tiles: bool, *arguments: Any) -> None:
+    """The `arguments` of `multiply_pairs`, without `weight_start`, and with one address or 0."""
+    sums, start, accumulates, weights, inputs, input_start, sum_count, input_count, address = arguments
+    if uses_tiles:
+        multiply_tiles(sums, start, accumulates, weights, 0, inputs, input_start, sum_count, input_count)
+    elif address:
+        multiply_pairs(
+            sums, start, accumulates, weights, 0, inputs, input_start, sum_count, input_count, address
+        )
+    else:
+        multiply_pairs(sums, start, accumulates, weights, 0, inputs, input_start, sum_count, input_count)
 
 
 @compile_kernel
 def run_block(
     first_gate: int,
     stop_gate: int,
+    uses_tiles: bool,
     expansion: Vector,
     projection: Vector,
     biases: Vector,
@@ -79,7 +103,11 @@ def run_block(
     rows, columns = _allocate_scratch(_EXPANSION_SIZE), _allocate_scratch(_EXPANSION_SIZE)
     outputs, products = _allocate_scratch(_PROJECTION_SIZE // 2), _allocate_scratch(2 * _ACTIVATION_SIZE)
     units, pairs = _allocate_scratch(_ACTIVATION_SIZE), _allocate_scratch(_ACTIVATION_SIZE)
-    # The products prefetch the next group's weights, and the buckets at these addresses.
+    transposed = _allocate_scratch(_EXPANSION_SIZE)
+    prefetch_count = -(-_PROJECTION_SIZE // _LINE_LENGTH // (tile_count * _GROUP_SIZE))
+    if uses_tiles:
+        configure_tiles()
+    # Without tiles, the products prefetch the next group's weights, and the buckets at these addresses.
     addresses = np.full(2 * _GROUP_SIZE // SUM_COUNT, get_address(products, 0))
     for first in range(first_gate, stop_gate, _GROUP_SIZE):
         gate_row = first + first // CHUNK_GATE_COUNT * CHUNK_GATE_COUNT
@@ -93,6 +121,7 @@ def run_block(
             if is_backward:
                 store_vector(columns, start, pack_pairs(gate_weights, value_weights))
         if is_backward:
+            transpose_matrix(transposed, columns, _GROUP_SIZE, INPUT_SIZE)
             for start in range(0, _PROJECTION_SIZE, LANE_COUNT):
                 store_pairs(outputs, start // 2, load_vector(projection, first * OUTPUT_SIZE + start))
         else:  # A pair has units u and u + `_GROUP_SIZE` / 2.
@@ -100,7 +129,9 @@ def run_block(
                 low = load_vector(projection, first * OUTPUT_SIZE + start)
                 high = load_vector(projection, first * OUTPUT_SIZE + _PROJECTION_SIZE // 2 + start)
                 store_vector(outputs, start, pack_pairs(low, high))
+            transpose_matrix(transposed, outputs, _GROUP_SIZE // 2, OUTPUT_SIZE)
 
+        line_start = 0
         for tile in range(tile_count):
             lanes = tile * LANE_COUNT
             gate_bucket, value_bucket = gate_row % change_count, value_row % change_count
@@ -116,23 +147,34 @@ def run_block(
                     addresses[3] = get_address(bucket_result, gate_start)
                     addresses[4] = get_address(bucket_result, value_start)
             # fmt: off
-            for row in range(0, 2 * _GROUP_SIZE, SUM_COUNT):
+            hidden_start, gradient_start = lanes * (INPUT_SIZE // 2), lanes * (OUTPUT_SIZE // 2)
+            if uses_tiles:
+                multiply_tiles(
+                    products, 0, False, rows, 0, hidden, hidden_start, 2 * _GROUP_SIZE, INPUT_SIZE // 2
+                )
+            for row in range(0, 0 if uses_tiles else 2 * _GROUP_SIZE, SUM_COUNT):
                 prefetched_row = next_row + row // _GROUP_SIZE * CHUNK_GATE_COUNT + row % _GROUP_SIZE
                 multiply_pairs(
-                    products, row * LANE_COUNT, False,
-                    rows, row * INPUT_SIZE // 2, INPUT_SIZE // 2, 1,
-                    hidden, lanes * (INPUT_SIZE // 2), SUM_COUNT, INPUT_SIZE // 2,
+                    products, row * LANE_COUNT, False, rows, row * INPUT_SIZE // 2,
+                    hidden, hidden_start, SUM_COUNT, INPUT_SIZE // 2,
                     get_address(expansion, prefetched_row * INPUT_SIZE), addresses[row // SUM_COUNT],
                 )
+            next_projection = get_address(projection, following * OUTPUT_SIZE)
             if is_backward:
-                multiply_pairs(
-                    units, 0, False,
-                    outputs, 0, OUTPUT_SIZE // 2, 1,
-                    output_gradient, lanes * (OUTPUT_SIZE // 2), _GROUP_SIZE, OUTPUT_SIZE // 2,
-                    get_address(projection, following * OUTPUT_SIZE),
+                _multiply_matrix(
+                    uses_tiles, units, 0, False, outputs,
+                    output_gradient, gradient_start, _GROUP_SIZE, OUTPUT_SIZE // 2, next_projection,
                 )
             # fmt: on
             for unit in range(_GROUP_SIZE):
+                for _ in range(prefetch_count if uses_tiles and line_start < _PROJECTION_SIZE else 0):
+                    prefetch_line(next_projection + 4 * line_start)
+                    for row in (next_row, next_row + CHUNK_GATE_COUNT):
+                        prefetch_line(get_address(expansion, row * INPUT_SIZE + 2 * line_start))
+                        prefetch_line(
+                            get_address(expansion, row * INPUT_SIZE + 2 * line_start + _LINE_LENGTH)
+                        )
+                    line_start += _LINE_LENGTH
                 start = unit * LANE_COUNT
                 gate, value = load_vector(products, start), load_vector(products, _ACTIVATION_SIZE + start)
                 gate_start = lanes * change_count + gate_bucket * LANE_COUNT
@@ -166,19 +208,18 @@ def run_block(
                 unit_bucket = unit_bucket + 1 if unit_bucket + 1 < bucket_count else 0
             # fmt: off
             if is_backward:
-                multiply_pairs(
-                    result, lanes * INPUT_SIZE, True,
-                    columns, 0, 1, INPUT_SIZE,
-                    pairs, 0, INPUT_SIZE, _GROUP_SIZE,
+                _multiply_matrix(
+                    uses_tiles, result, lanes * INPUT_SIZE, True, transposed,
+                    pairs, 0, INPUT_SIZE, _GROUP_SIZE, 0,
                 )
                 continue
             for start in range(0, _ACTIVATION_SIZE // 2, LANE_COUNT):
                 low, high = load_vector(units, start), load_vector(units, _ACTIVATION_SIZE // 2 + start)
                 store_vector(pairs, start, pack_pairs(low, high))
-            multiply_pairs(
-                result, lanes * OUTPUT_SIZE, True,
-                outputs, 0, 1, OUTPUT_SIZE,
-                pairs, 0, OUTPUT_SIZE, _GROUP_SIZE // 2,
-                get_address(projection, following * OUTPUT_SIZE),
+            _multiply_matrix(
+                uses_tiles, result, lanes * OUTPUT_SIZE, True, transposed,
+                pairs, 0, OUTPUT_SIZE, _GROUP_SIZE // 2, next_projection,
             )
             # fmt: on
+    if uses_tiles:
+        release_tiles()
