@@ -1,12 +1,14 @@
-"""`python -m benchmarks.time_to_target run | report`."""
+"""`python -m benchmarks.time_to_target run | launch | compare | report`."""
 
 import asyncio
 import shutil
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from benchmarks.time_to_target.launch import Checkout, compare_checkouts, run_machines
 from benchmarks.time_to_target.machines import Machine
 from benchmarks.time_to_target.plan import Plan
 from benchmarks.time_to_target.records import TARGET_FILE_NAME, read_records
@@ -18,6 +20,8 @@ from mtfed.simulation.load_generator.records import LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
 from mtfed.site.configuration import Policy
+
+_FORWARDS_OPTIONS = {"allow_extra_args": True, "ignore_unknown_options": True}
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -79,6 +83,46 @@ def run_machine(
 
         write_target(plan, output_directory / "pooled-cohort", target_path)
     print_report(machine.results_directory)
+
+
+@app.command("launch", context_settings=_FORWARDS_OPTIONS)
+def launch_machines(
+    context: typer.Context,
+    replicas: Annotated[str, typer.Option(help="As for run.")],
+    first_index: Annotated[int, typer.Option(min=0)],
+    index_count: Annotated[int, typer.Option(min=1)],
+    output_directory: Annotated[Path, typer.Option(help="A new directory, with a log for each index.")],
+) -> None:
+    """Start run for several indexes here, each site on a core of its own. Other options go to run."""
+    asyncio.run(
+        run_machines(
+            Checkout(Path.cwd(), Path(sys.executable)),
+            range(first_index, first_index + index_count),
+            [f"--replicas={replicas}", *context.args],
+            replica_count=len(replicas.split(",")),
+            directory=output_directory.absolute(),
+        )
+    )
+
+
+@app.command("compare", context_settings=_FORWARDS_OPTIONS)
+def compare_runs(
+    context: typer.Context,
+    checkout: Annotated[list[Path], typer.Option(help="A checkout with its own .venv. Repeat the option.")],
+    output_directory: Annotated[Path, typer.Option(help="A new directory, for each run's logs and results.")],
+    site_count: Annotated[int, typer.Option(min=2)] = 24,
+    repeat_count: Annotated[int, typer.Option(min=1)] = 3,
+    port: Annotated[int, typer.Option(help="The first of 20 free ports.")] = 8443,
+) -> None:
+    """Run the checkouts alternately, with 3 replicas and all sites here. Other options go to run."""
+    compare_checkouts(
+        [Checkout(path.absolute(), path.absolute() / ".venv" / "bin" / "python") for path in checkout],
+        context.args,
+        site_count=site_count,
+        repeat_count=repeat_count,
+        port=port,
+        directory=output_directory.absolute(),
+    )
 
 
 @app.command("report")

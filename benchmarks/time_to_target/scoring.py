@@ -74,9 +74,7 @@ def find_target_version(curve: Sequence[Evaluation], target: Target) -> int | No
 
 def print_scores(directory: Path, commit_seconds: Mapping[int, float]) -> None:
     """`commit_seconds` has each version's time since the first round opened."""
-    parts = read_records(directory, "scores-*.json", list[Evaluation])
-    curve = sorted((evaluation for part in parts for evaluation in part), key=lambda item: item.version)
-    (target,) = read_records(directory, TARGET_FILE_NAME, Target)
+    curve, target = _read_scores(directory)
     rows = []
     for evaluation in curve:
         margins = target.compute_margins(evaluation)
@@ -104,6 +102,16 @@ def print_scores(directory: Path, commit_seconds: Mapping[int, float]) -> None:
             for task, score in target.scores.items()
         ],
     )
-    version = find_target_version(curve, target)
-    outcome = f"{commit_seconds[version]:.0f} s, at version {version}" if version else "not reached"
+    outcome = describe_time_to_target(directory, commit_seconds)
     print_line(f"Time to target, with the next {CONFIRMING_VERSION_COUNT} versions at target: {outcome}")
+
+
+def describe_time_to_target(directory: Path, commit_seconds: Mapping[int, float]) -> str:
+    version = find_target_version(*_read_scores(directory))
+    return f"{commit_seconds[version]:.0f} s, at version {version}" if version else "not reached"
+
+
+def _read_scores(directory: Path) -> tuple[list[Evaluation], Target]:
+    parts = read_records(directory, "scores-*.json", list[Evaluation])
+    (target,) = read_records(directory, TARGET_FILE_NAME, Target)
+    return sorted((item for part in parts for item in part), key=lambda item: item.version), target

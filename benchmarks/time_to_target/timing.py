@@ -20,6 +20,7 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.records import FinishedRound
 from mtfed.simulation.measures import compute_quantile
 
+_EARLY_ROUND_COUNT = 12
 _SITE_PHASES = {
     "Train": (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED),
     "Encode": (Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED),
@@ -92,11 +93,16 @@ class Timing:
             title="Rounds (seconds; the sites' phases as median / maximum)",
         )
 
-    def print_round_quantiles(self) -> None:
+    def list_round_seconds(self) -> list[float]:
         """A round's time runs from the previous commit to its own."""
-        commit_seconds = [0.0, *self.compute_commit_seconds().values()]
+        return [end - start for start, end in pairwise([0.0, *self.compute_commit_seconds().values()])]
+
+    def print_round_quantiles(self) -> None:
+        seconds = self.list_round_seconds()
         durations = {
-            "Round": [end - start for start, end in pairwise(commit_seconds)],
+            "Round": seconds,
+            # The finishing rounds are short, and come after the target.
+            f"The first {_EARLY_ROUND_COUNT} rounds": seconds[:_EARLY_ROUND_COUNT],
             "Seal to commit": [
                 seconds
                 for finished in self._rounds

@@ -1,6 +1,5 @@
-import asyncio
 import contextlib
-import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -38,22 +37,7 @@ def test_only_a_crash_makes_a_site_ineligible():
     assert [number for number in range(1, 8) if is_eligible(site, number)] == [1, 5, 6, 7]
 
 
-async def run_machine(*options):
-    command = [sys.executable, "-m", "benchmarks.time_to_target", "run", *map(str, options)]
-    process = await asyncio.create_subprocess_exec(
-        *command, stdout=asyncio.subprocess.PIPE, cwd=Path(__file__).parents[2]
-    )
-    try:
-        output, _ = await process.communicate()
-    finally:
-        if process.returncode is None:
-            process.send_signal(signal.SIGINT)
-            await process.wait()
-    assert process.returncode == 0
-    return output.decode()
-
-
-async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
+def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     target_path = tmp_path / "target.json"
     target_path.write_bytes(format_json(Target(scores={"length_of_stay": 0.1})))
     with contextlib.ExitStack() as stack:
@@ -61,14 +45,10 @@ async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
         options = ["--replicas", replicas, "--site-count", 3, "--subject-count", 900, "--encoder", "small"]
         options += ["--round-count", 3, "--crash-round-count", 1, "--leader-crash-round", 2]
         options += ["--restart-seconds", 0, "--variant", "default", "--target", target_path]
-        async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(
-                    run_machine(*options, "--index", index, "--output-directory", tmp_path / str(index))
-                )
-                for index in range(6)
-            ]
-    directory = tmp_path / "0" / "results"
+        options += ["--first-index", 0, "--index-count", 6, "--output-directory", tmp_path / "run"]
+        command = [sys.executable, "-m", "benchmarks.time_to_target", "launch", *map(str, options)]
+        subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
+    directory = tmp_path / "run" / "0" / "results"
     sites = [site.member for site in read_records(directory, "site-*.json", SiteRecord)]
     assert [crash.round_number for site in sites for crash in site.crashes] == [1]
     replicas = read_records(directory, "replica-*.json", MemberRecord)
@@ -78,4 +58,4 @@ async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     parts = read_records(directory, "scores-*.json", list[Evaluation])
     assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
     assert parts[0][0].tasks != parts[2][0].tasks
-    assert "not reached" in tasks[0].result()
+    assert "not reached" in (tmp_path / "run" / "0.log").read_text()
