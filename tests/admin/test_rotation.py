@@ -67,7 +67,7 @@ async def test_training_continues_and_the_former_credentials_stop_working(start_
         former_replica = ReplicaPaths(tmp_path / "former-replica")
         shutil.copytree(cluster.replicas["replica-1"].paths.certificate.parent, former_replica.root / "tls")
         await cluster.sites["beta"].kill()
-        await apply_settings(cluster, last_version=None)
+        await apply_settings(cluster, last_version=10**9)
         for command in COMMANDS:
             await run_command("coordinator", command)
         await cluster.sites["beta"].start()

@@ -136,7 +136,7 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
         assert alert in await run_command("status", "--admin-directory", cluster.admin_directory)
 
         await cluster.sites["alpha"].kill()
-        await apply_settings(cluster, last_version=None)
+        await apply_settings(cluster, last_version=10**9)
         log_path = cluster.replicas["replica-1"].log_path
         await wait_until(lambda: "training is stalled" in log_path.read_text())
     site_alerts = [line for line in log_path.read_text().splitlines() if '"alert":"sites"' in line]

@@ -32,7 +32,7 @@ async def train_until_converged(cluster):
         cycle = (await cluster.admin.get_status()).cycle
         return cycle and cycle.state == "converged" and not cycle.is_forgetting
 
-    await apply_settings(cluster, last_version=None)
+    await apply_settings(cluster, last_version=10**9)
     await wait_until(has_converged, timeout_seconds=300)
     version = (await cluster.admin.get_latest()).version + 3
     await train_until(cluster, version)

@@ -35,7 +35,7 @@ async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_
 
     for path in markers:
         path.unlink()
-    await apply_settings(cluster, last_version=None)
+    await apply_settings(cluster, last_version=10**9)
 
     async def has_full_quorum():
         manifest = await cluster.admin.get_manifest(cluster.latest_version)

@@ -60,7 +60,7 @@ async def test_a_site_rejoins_although_versions_appear_faster_than_it_downloads_
     # A step then takes 3 s, and a round without the site far less.
     rate = round((await cluster.admin.get_latest()).step_size / 3 / 125)
     update_site_configuration(site.state, network=NetworkSettings(proxy="", maximum_kilobits_per_second=rate))
-    await apply_settings(cluster, last_version=None)
+    await apply_settings(cluster, last_version=10**9)
     await site.start()
     await wait_for_contribution(cluster, "slow")
 
@@ -70,7 +70,7 @@ async def test_a_site_with_long_batches_returns_from_its_backoff(start_cluster, 
     cluster = await start_cluster(site_count=2, last_version=1, round_seconds=30, options=options)
     await cluster.wait_for_version(1)
     site = await add_site(cluster, "slow", training_seconds=15)
-    await apply_settings(cluster, last_version=None)
+    await apply_settings(cluster, last_version=10**9)
     await wait_for_contribution(cluster, "slow")
     await wait_until_awaited_alone(cluster, "slow")
     version = (await cluster.admin.get_latest()).version + 1

@@ -136,7 +136,7 @@ async def test_revoking_sites_never_lowers_a_quorum_but_apply_does(start_cluster
     await cluster.wait_for_version(1)
     first = await cluster.admin.get_manifest(1)
     await cluster.admin.pause_training()
-    await apply_settings(cluster, last_version=None)
+    await apply_settings(cluster, last_version=10**9)
     with cluster.breakpoints.arm_breakpoint(Failpoint.OPEN_WRITTEN, lambda _: True) as arrival:
         await cluster.admin.resume_training()
         await cluster.supervise_operation(arrival, "round 2")

@@ -98,7 +98,7 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
         return (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
 
     federation.start_site(await federation.enroll_site())
-    await federation.apply_settings(last_version=None)
+    await federation.apply_settings(last_version=10**9)
     await wait_until(is_excluded)
     version = (await federation.admin.get_latest()).version + 2
     await federation.wait_for_version(version)

@@ -1,17 +1,23 @@
-"""A site wakes an idle federation once for each change."""
+"""A site wakes an idle federation for each change, and ever more seldom while it keeps missing rounds."""
 
 from mtfed.site.rounds.requests import RoundRequests
 
 
-def test_a_site_requests_a_round_after_a_load_and_after_one_absence_but_not_after_further_ones():
+def test_a_site_requests_a_round_after_each_load_but_not_after_its_own_update():
     requests, admission = RoundRequests(), object()
-
-    def poll(last_round):
-        requests.record_idle_poll(admission, last_round)
-        return requests.round_number
-
-    assert poll(30) == 31
+    requests.record_idle_poll(admission, 30, now=0)
+    assert requests.round_number == 31
     requests.record_update(admission, 31)
-    assert [poll(last_round) for last_round in (31, 32, 33, 34)] == [31, 33, 33, 33]
-    admission = object()
-    assert poll(34) == 35
+    requests.record_idle_poll(admission, 31, now=1000)
+    assert requests.round_number == 31
+    requests.record_idle_poll(object(), 31, now=1001)
+    assert requests.round_number == 32
+
+
+def test_a_site_that_misses_every_round_doubles_the_interval_of_its_requests():
+    requests, admission, request_times = RoundRequests(), object(), []
+    requests.record_update(admission, 30)
+    for now in range(1000):
+        requests.record_idle_poll(admission, 31 + now, now)
+        request_times += [now] * (requests.round_number == 32 + now)
+    assert request_times == [0, 15, 45, 105, 225, 465, 945]

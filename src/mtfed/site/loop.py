@@ -220,7 +220,7 @@ class _SiteLoop:
             with contextlib.suppress(DeclineError):
                 trainer = await self._prepare_trainer(federation)
                 last_round = max(response.latest.round_number, self._handled_round)
-                self._requests.record_idle_poll(trainer.data.admission, last_round)
+                self._requests.record_idle_poll(trainer.data.admission, last_round, time.monotonic())
         elif assignment.base_model_hash == response.latest.model_hash:
             await self._answer_assignment(
                 federation, assignment, response_time + assignment.seconds_remaining
