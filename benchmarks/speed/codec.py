@@ -34,7 +34,7 @@ def measure_size(layout: Layout, update_size: int) -> list[str]:
     value_count = reduce_layout(layout, subspace).parameter_count
     coefficients = generator.standard_normal(value_count, dtype=np.float32) / 6
     encode_update = functools.partial(
-        encode_rotated, coefficients, sign_seed=SIGN_SEED, dtype=np.dtype("<u1"), generator=generator
+        encode_rotated, coefficients, sign_seed=SIGN_SEED, bits=8, generator=generator
     )
     encode_step = functools.partial(
         codec.encode_step,

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.codec.residues import encode_rotated
+from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.subspace import reduce_layout
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.protocol.definition import Layout, TensorSpec
@@ -12,6 +12,7 @@ from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.settings import Settings
 from mtfed.updates.assignments import create_assignment
+from mtfed.updates.codes import select_sum_bits
 from mtfed.updates.limits import compute_delta_limit
 from mtfed.updates.ranges import has_wrapped
 from mtfed.updates.segments import UpdateCodec
@@ -125,10 +126,21 @@ def test_the_bounded_range_holds_and_resolves_the_sum_of_5000_sites():
         assert np.corrcoef(codec.decode_sum(spec, total), values.sum(axis=0))[0, 1] > 0.85
 
 
-@pytest.mark.parametrize("bits", [8, 16])
+@pytest.mark.parametrize("site_count", [1000, 5000])
+def test_the_rounding_error_of_many_sites_is_about_that_of_240(site_count):
+    def measure_error(site_count):
+        bits, generator = select_sum_bits(site_count), np.random.default_rng(0)
+        values = np.float32(generator.standard_normal((site_count, 4096)) / 6 / site_count**0.5)
+        residues = [encode_rotated(row, sign_seed=b"", bits=bits, generator=generator) for row in values]
+        total = np.sum(residues, axis=0, dtype=residues[0].dtype)
+        return np.std(decode_rotated(total, sign_seed=b"", value_count=4096) - values.sum(axis=0))
+
+    assert measure_error(site_count) < 1.2 * measure_error(240)
+
+
+@pytest.mark.parametrize("bits", [8, 9, 16])
 def test_one_coefficient_cannot_wrap_the_sum_unnoticed(bits):
     values, generator = np.zeros(9090, np.float32), np.random.default_rng(0)
     for magnitude in range(60, 2000, 8):
         values[-1] = magnitude
-        dtype = np.dtype(f"<u{bits // 8}")
-        assert has_wrapped(encode_rotated(values, sign_seed=bytes(32), dtype=dtype, generator=generator))
+        assert has_wrapped(encode_rotated(values, sign_seed=bytes(32), bits=bits, generator=generator))

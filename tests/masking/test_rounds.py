@@ -18,6 +18,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import create_statistics, flatten_statistics
+from mtfed.updates import codes
 from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
@@ -64,6 +65,21 @@ def test_masks_change_no_bit_of_any_version(policy, tmp_path):
                 head = replace(head, parent_validation=expected_summary)
             assert head == expected.heads[task]
     assert manifest.heads["days"].parent_validation is not None
+
+
+@pytest.mark.parametrize("bits", [9, 10])
+def test_masks_change_no_bit_of_the_wider_sum_of_a_large_federation(bits, tmp_path, monkeypatch):
+    monkeypatch.setattr(codes, "select_sum_bits", lambda _: bits)
+    monkeypatch.setattr(codes, "UPDATE_SIZE", 60_000)
+    sites, policy = create_sites([12] * 6), Policy(class_minimum_scope="site")
+    masked, unmasked = (create_federation(tmp_path, sites, policy) for _ in range(2))
+    unmasked.minimum_masked_count = math.inf
+    for _ in range(4):
+        assert masked.run_round().model_hash == unmasked.run_round().model_hash
+    plan = masked.open_round()
+    update = decode(masked.create_payload(plan, "site-0"), Update)
+    assert (plan.code.bits, list_unmasked_segments(update)) == (bits, ())
+    assert len(update.segments[""]) == pytest.approx(plan.masking.segments[""].length * bits / 8, abs=32)
 
 
 @pytest.mark.parametrize("site_count", [4, 5])

@@ -4,10 +4,9 @@ import itertools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
-import numpy as np
 from msgspec import UNSET, UnsetType
 
-from mtfed.codec.residues import Residues, compute_checksum
+from mtfed.codec.residues import Residues, compute_checksum, unpack_residues
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
@@ -78,7 +77,7 @@ def extract_envelopes(plan: RoundPlan, receipt: Receipt, payload: Buffer) -> tup
     claims = {
         name: create_claim(
             name,
-            np.frombuffer(update.segments[name], f"<u{terms.segments[name].bits // 8}"),
+            unpack_residues(update.segments[name], terms.segments[name].bits),
             proof,
             exponent_limit=compute_exponent_limit(assignment, name),
         )

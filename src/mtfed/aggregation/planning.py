@@ -168,7 +168,9 @@ def plan_round(
     directive, code = voting.add_checks(learner.plan_training(base_state, context), base), None
     if directive.trains_encoder:
         measured_rms = directive.state.expected_rms if settings.training == base.settings.training else ()
-        code = plan_code(definition, settings, measured_rms or (), round_number=round_number)
+        code = plan_code(
+            definition, settings, measured_rms or (), round_number=round_number, site_count=len(capped_counts)
+        )
     quorums = compute_quorums(settings, member_counts, previous_quorums)
     pooled_tasks = robust_tasks if code else ()
     plan = RoundPlan(
@@ -226,7 +228,7 @@ def _plan_masking(
         pooled_tasks=pooled_tasks,
         segments={
             segment.name: SegmentTerms(
-                bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
+                bits=segment.bits,  # type: ignore[arg-type]
                 length=segment.length,
                 quorum=quorums.encoder if segment.name == ENCODER_SEGMENT else quorums.heads[segment.name],
             )

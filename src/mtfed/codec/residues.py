@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from mtfed.codec import kernels
 from mtfed.codec.geometry import BLOCK_SIZE, Vector
 from mtfed.codec.hash_stream import generate_sign_bits, read_hash_stream
+from mtfed.protocol.base import Buffer
 
 Residues = NDArray[np.unsignedinteger[Any]]
 """Little-endian unsigned integers. NumPy adds them modulo their range."""
@@ -24,6 +25,41 @@ CHECKSUM_LENGTH = 32
 """A change of only the top bits escapes each of these sums with a probability of one half."""
 _CHECKSUM_ROW_LENGTHS = (4093, 4091)
 """Two primes, so that two changes share both of their columns only at a distance of 16.7 million."""
+
+
+def get_residue_type(bits: int) -> np.dtype[Any]:
+    """Residues of 9 to 15 `bits` fill the highest bits of 16, so that they too add as NumPy integers."""
+    return np.dtype(f"<u{(bits + 7) // 8}")
+
+
+def count_zero_bits(bits: int) -> int:
+    return -bits % 8
+
+
+def get_packed_size(length: int, bits: int) -> int:
+    return ((length - CHECKSUM_LENGTH) * bits) // 8 + CHECKSUM_LENGTH * get_residue_type(bits).itemsize
+
+
+def pack_residues(residues: Residues, bits: int) -> memoryview:
+    """Omit the zero bits: return the checksum, the high bytes, and then a plane of each further bit."""
+    if not count_zero_bits(bits):
+        return residues.data.cast("B")
+    low_bytes, high_bytes = residues[:-CHECKSUM_LENGTH].view(np.uint8).reshape(-1, 2).T
+    planes = (np.packbits(low_bytes & (0x80 >> index), bitorder="little") for index in range(bits - 8))
+    return np.concatenate([residues[-CHECKSUM_LENGTH:].view(np.uint8), high_bytes, *planes]).data
+
+
+def unpack_residues(data: Buffer, bits: int) -> Residues:
+    """Invert `pack_residues`. `data` must have a `get_packed_size`."""
+    dtype = get_residue_type(bits)
+    if not count_zero_bits(bits):
+        return np.frombuffer(data, dtype)
+    body = np.frombuffer(data, np.uint8, offset=CHECKSUM_LENGTH * dtype.itemsize)
+    length = 8 * len(body) // bits
+    residues = body[:length].astype(dtype) << 8
+    for index, plane in enumerate(body[length:].reshape(bits - 8, -1)):
+        residues |= np.unpackbits(plane, bitorder="little") * np.uint8(0x80 >> index)
+    return np.concatenate([residues, np.frombuffer(data, dtype, CHECKSUM_LENGTH)])
 
 
 def get_rotated_length(value_count: int) -> int:
@@ -45,15 +81,16 @@ def rotate_values(values: Vector, *, sign_seed: bytes) -> Vector:
 
 
 def encode_rotated(
-    values: Vector, *, sign_seed: bytes, dtype: np.dtype[Any], generator: np.random.Generator
+    values: Vector, *, sign_seed: bytes, bits: int, generator: np.random.Generator
 ) -> Residues:
-    """Rotate `values` and round them stochastically, so that the modulus spans -1 to 1.
+    """Rotate `values` and round them stochastically to `bits`, so that the modulus spans -1 to 1.
 
     The rotation makes a sum's values about normal, so a range of a few times their RMS seldom overflows. A
     value that does wraps around, which the inverse rotation turns into a little white noise.
     """
-    scaled = rotate_values(values, sign_seed=sign_seed).astype(np.float64) * _get_half_modulus(dtype)
-    residues: Residues = np.floor(scaled + generator.random(len(scaled))).astype(np.int64).astype(dtype)
+    scaled = rotate_values(values, sign_seed=sign_seed).astype(np.float64) * (1 << (bits - 1))
+    rounded = np.floor(scaled + generator.random(len(scaled))).astype(np.int64)
+    residues: Residues = (rounded << count_zero_bits(bits)).astype(get_residue_type(bits))
     return residues
 
 

@@ -314,5 +314,5 @@ def compile_kernels() -> None:
     decode_delta(layout, encode_delta(layout, values, sign_seed=b"", bits=1), sign_seed=b"")
     sum_squares(values)
     add_coefficients(layout, Subspace(), values, values, [1.0])
-    residues = encode_rotated(values, sign_seed=b"", dtype=np.dtype("<u1"), generator=np.random.default_rng())
+    residues = encode_rotated(values, sign_seed=b"", bits=8, generator=np.random.default_rng())
     decode_rotated(residues, sign_seed=b"", value_count=1)

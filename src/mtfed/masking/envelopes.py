@@ -9,7 +9,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from mtfed.codec.residues import Residues
+from mtfed.codec.residues import Residues, get_residue_type
 from mtfed.masking.range_proofs import create_proof, get_pad_terms
 from mtfed.masking.shares import generate_stream
 from mtfed.protocol.base import decode, encode
@@ -98,7 +98,7 @@ def create_mask(
     terms: MaskingTerms, seeds: Sequence[bytes], name: str, residues: Residues, *, bound_exponent: int
 ) -> SegmentMask:
     segment = terms.segments.get(name)
-    if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
+    if segment is None or (get_residue_type(segment.bits), segment.length) != (residues.dtype, len(residues)):
         raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
     first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
     proof, bounds = create_proof(

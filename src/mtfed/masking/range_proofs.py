@@ -19,7 +19,7 @@ import blake3
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.codec.residues import CHECKSUM_LENGTH, Residues
+from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, count_zero_bits
 from mtfed.protocol.base import Buffer, encode
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import (
@@ -40,7 +40,8 @@ _PAD_CHECK_DIVISOR = 4
 
 def get_pad_terms(name: str, segment: SegmentTerms) -> tuple[str, SegmentTerms]:
     """Return the name and the terms of the stream that masks the pads. No task's name has a slash."""
-    return f"{name}/pads", replace(segment, length=2 * _get_trial_count(name))
+    bits = segment.bits + count_zero_bits(segment.bits)
+    return f"{name}/pads", replace(segment, bits=bits, length=2 * _get_trial_count(name))
 
 
 def create_proof(

@@ -11,7 +11,7 @@ import numpy as np
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from mtfed.codec.residues import Residues
+from mtfed.codec.residues import Residues, count_zero_bits, get_residue_type
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, SegmentTerms
@@ -19,13 +19,13 @@ from mtfed.protocol.masking import KEY_HOLDER_COUNT, SegmentTerms
 
 def get_share_size(segment: SegmentTerms) -> int:
     """Return the bytes of a stream or a share. Their length is the segment's, rounded up to whole pairs."""
-    return (segment.length + segment.length % 2) * segment.bits // 8
+    return (segment.length + segment.length % 2) * get_residue_type(segment.bits).itemsize
 
 
 def parse_share(data: Buffer, segment: SegmentTerms) -> Residues:
     if len(data) != get_share_size(segment):
         raise FormatError(f"a share has {len(data)} bytes, expected {get_share_size(segment)}")
-    return np.frombuffer(data, f"<u{segment.bits // 8}")
+    return np.frombuffer(data, get_residue_type(segment.bits))
 
 
 def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
@@ -33,7 +33,9 @@ def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
     name_hash = hashes.Hash(hashes.SHA256())
     name_hash.update(name.encode())
     cipher = Cipher(algorithms.AES(seed), modes.CTR(name_hash.finalize()[:16]))
-    return parse_share(cipher.encryptor().update(bytes(get_share_size(segment))), segment)
+    stream = parse_share(cipher.encryptor().update(bytes(get_share_size(segment))), segment)
+    shift = count_zero_bits(segment.bits)
+    return np.left_shift(stream, shift, dtype=stream.dtype) if shift else stream
 
 
 def create_share(first_sum: Residues, second_sum: Residues) -> Residues:

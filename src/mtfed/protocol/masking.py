@@ -74,7 +74,7 @@ KeyHolders = tuple[KeyHolder, KeyHolder, KeyHolder]
 
 
 class SegmentTerms(Struct, frozen=True, kw_only=True):
-    bits: Literal[8, 16, 64]
+    bits: Literal[8, 9, 10, 11, 16, 64]
     length: Annotated[int, Meta(ge=8, le=2**31)]
     quorum: PositiveCount
 

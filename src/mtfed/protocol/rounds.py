@@ -46,7 +46,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
     """How every site of a training round turns its encoder delta into residues."""
 
     subspace: Subspace
-    bits: Literal[8, 16]
+    bits: Literal[8, 9, 10, 11, 16]
     expected_rms: tuple[Positive, ...]
     """The expected RMS of each tensor's weighted sum, relative to its step scale. It sets the range."""
     is_bounded: bool = False

@@ -1,6 +1,7 @@
 """A round's additive code and the rate of its step. Every site sends the same size, at any pace."""
 
 from collections.abc import Sequence
+from typing import Literal
 
 from mtfed.codec import derive_sign_seed
 from mtfed.codec.sizes import MAXIMUM_QUANTIZED_BITS
@@ -16,7 +17,12 @@ STEP_BITS = 4.0
 
 
 def plan_code(
-    definition: Definition, settings: Settings, measured_rms: Sequence[float], *, round_number: int
+    definition: Definition,
+    settings: Settings,
+    measured_rms: Sequence[float],
+    *,
+    round_number: int,
+    site_count: int,
 ) -> UplinkCode:
     """Return the code of a training round. Without `measured_rms`, `ranges.bound_range` sets its range."""
     layout, uplink_bits = definition.layout, settings.codec.uplink_bits
@@ -27,11 +33,16 @@ def plan_code(
             seed=derive_sign_seed(definition.seed, round_number, "uplink"),
             shapes=select_shapes(layout, code_count=len(definition.features), value_count=size),
         ),
-        bits=8 if measured_rms and not has_size_for_16_bits else 16,
+        bits=select_sum_bits(site_count) if measured_rms and not has_size_for_16_bits else 16,
         expected_rms=tuple(measured_rms) or (1.0,) * len(layout.tensors),
         is_bounded=not measured_rms,
         is_halved=not measured_rms and not has_size_for_16_bits,
     )
+
+
+def select_sum_bits(site_count: int) -> Literal[8, 9, 10, 11]:
+    """Each site adds its own rounding error, so four times as many sites need one more bit."""
+    return 8 if site_count <= 500 else 9 if site_count <= 2000 else 10 if site_count <= 8000 else 11
 
 
 def select_downlink_bits(definition: Definition, settings: Settings, code: UplinkCode) -> float:

@@ -13,6 +13,7 @@ from mtfed.codec.residues import (
     Residues,
     compute_checksum,
     is_within_bound,
+    pack_residues,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.masking.envelopes import create_masks
@@ -135,6 +136,11 @@ def _state_bound(assignment: Assignment, name: str, residues: Residues, size: fl
     return exponent if is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent) else MAXIMUM_BOUND_EXPONENT
 
 
+def pack_segment(assignment: Assignment, name: str, residues: Residues) -> memoryview:
+    code = assignment.code if name == ENCODER_SEGMENT else None
+    return pack_residues(residues, code.bits if code else 8 * residues.itemsize)
+
+
 def pack_update(
     assignment: Assignment,
     segments: Segments,
@@ -171,7 +177,7 @@ def pack_update(
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
             step_scales=step_scales,
-            segments={name: residues.data.cast("B") for name, residues in segments.items()},
+            segments={name: pack_segment(assignment, name, residues) for name, residues in segments.items()},
             bound_exponents={} if assignment.masking else exponents,
             envelopes=envelopes,
             range_proofs=proofs,

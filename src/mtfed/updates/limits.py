@@ -6,12 +6,12 @@ settings. See journal/correct-sites-named-as-faulty.md.
 
 import math
 
-from mtfed.codec.residues import FIXED_POINT_SCALE
+from mtfed.codec.residues import FIXED_POINT_SCALE, count_zero_bits
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment
 
-RANGE_FACTOR = {8: 6.0, 16: 96.0}
+RANGE_FACTOR = dict.fromkeys(range(8, 16), 6.0) | {16: 96.0}
 """By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
 MAXIMUM_DELTA_RMS = 1e4
 """The limit at any learning rate, so that some range fits every sum."""
@@ -56,7 +56,11 @@ def compute_residue_limit(assignment: Assignment, name: str) -> float:
     if (code := assignment.code) is None:
         return 0.0
     peak = _PEAK_FACTOR * math.fsum(assignment.task_shares.values()) * compute_delta_limit(assignment)
-    return peak / (RANGE_FACTOR[code.bits] * min(code.expected_rms)) * (1 << (code.bits - 1))
+    return (
+        peak
+        / (RANGE_FACTOR[code.bits] * min(code.expected_rms))
+        * (1 << (code.bits + count_zero_bits(code.bits) - 1))
+    )
 
 
 def compute_bound_exponent(assignment: Assignment, name: str, size: float) -> int:
@@ -64,7 +68,10 @@ def compute_bound_exponent(assignment: Assignment, name: str, size: float) -> in
     if name != ENCODER_SEGMENT:
         subject_count = assignment.label_counts[name] + NOISE_SUBJECT_COUNT
         size = max(size, FIXED_POINT_SCALE * min(_SMALLEST_TERM_BOUND * subject_count, _MAXIMUM_TERM_SUM))
-    return (math.ceil(size) + 1).bit_length()
+    zero_bit_count = (
+        count_zero_bits(assignment.code.bits) if assignment.code and name == ENCODER_SEGMENT else 0
+    )
+    return (math.ceil(size) + (1 << zero_bit_count)).bit_length()
 
 
 def compute_exponent_limit(assignment: Assignment, name: str) -> int:

@@ -56,7 +56,7 @@ def measure_rms(
 ) -> tuple[float, ...]:
     """Return the next `UplinkCode.expected_rms`, from the decoded sum of updates with a total `weight`."""
     margin = 1.0
-    if code.bits == 8 or code.is_halved:
+    if code.bits < 16 or code.is_halved:
         margin = math.sqrt(max(_STABLE_SITE_COUNT * weight**2 / site_count, 1))
     next_rms = []
     for rms, (tensor, indexes) in zip(code.expected_rms, reduced_layout.iterate_slices(), strict=True):

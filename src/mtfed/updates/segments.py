@@ -22,9 +22,12 @@ from mtfed.codec.residues import (
     decode_rotated,
     encode_fixed_point,
     encode_rotated,
+    get_packed_size,
+    get_residue_type,
     get_rotated_length,
     rotate_values,
     select_half,
+    unpack_residues,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive
@@ -47,15 +50,19 @@ Values = NDArray[Any]
 class SegmentSpec:
     name: str
     """A task's name, or `ENCODER_SEGMENT`."""
-    dtype: np.dtype[Any]
+    bits: int
     value_count: int
     length: int
     """The residues, with the padding and the checksum. It is even, because a key holder's share consists of
     pairs of residues, and the checksum must cover all of them to show which share is wrong."""
 
     @property
+    def dtype(self) -> np.dtype[Any]:
+        return get_residue_type(self.bits)
+
+    @property
     def size(self) -> int:
-        return self.length * self.dtype.itemsize
+        return get_packed_size(self.length, self.bits)
 
     @property
     def description(self) -> str:
@@ -66,7 +73,7 @@ class SegmentSpec:
             raise FormatError(
                 f"the segment of {self.description} has {len(data)} bytes, expected {self.size}"
             )
-        return np.frombuffer(data, self.dtype)
+        return unpack_residues(data, self.bits)
 
 
 @dataclass(frozen=True)
@@ -116,13 +123,14 @@ class UpdateCodec:
     def get_segment(self, name: str) -> SegmentSpec:
         if name != ENCODER_SEGMENT:
             count = self.create_statistics(name).nbytes // FIXED_POINT_TYPE.itemsize
-            return SegmentSpec(name, FIXED_POINT_TYPE, count, count + count % 2 + CHECKSUM_LENGTH)
+            return SegmentSpec(
+                name, 8 * FIXED_POINT_TYPE.itemsize, count, count + count % 2 + CHECKSUM_LENGTH
+            )
         if self.code is None:
-            return SegmentSpec(name, np.dtype("<u1"), 0, CHECKSUM_LENGTH)
+            return SegmentSpec(name, 8, 0, CHECKSUM_LENGTH)
         count = reduce_layout(self.layout, self.code.subspace).parameter_count
-        dtype = np.dtype(f"<u{self.code.bits // 8}")
         sent_count = -(-count // 2) if self.code.is_halved else count
-        return SegmentSpec(name, dtype, count, get_rotated_length(sent_count) + CHECKSUM_LENGTH)
+        return SegmentSpec(name, self.code.bits, count, get_rotated_length(sent_count) + CHECKSUM_LENGTH)
 
     def compute_ranges(self, step_scales: Iterable[float]) -> Vector:
         """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
@@ -146,7 +154,7 @@ class UpdateCodec:
         if self.code is None:
             return 0.0
         rotated = rotate_values(values[self._select_sent(spec)], sign_seed=self.code.subspace.seed)
-        return float(np.abs(rotated).max()) * (1 << (self.code.bits - 1))
+        return float(np.abs(rotated).max()) * (1 << (8 * spec.dtype.itemsize - 1))
 
     def encode_segment(self, spec: SegmentSpec, values: Values, generator: np.random.Generator) -> Residues:
         """Return the residues of `values`, with their checksum. `generator` draws the encoder's rounding."""
@@ -156,7 +164,7 @@ class UpdateCodec:
             residues = encode_fixed_point(np.pad(values, (0, len(values) % 2)))
         elif self.code is not None:
             sent, seed = values[self._select_sent(spec)], self.code.subspace.seed
-            residues = encode_rotated(sent, sign_seed=seed, dtype=spec.dtype, generator=generator)
+            residues = encode_rotated(sent, sign_seed=seed, bits=spec.bits, generator=generator)
         return append_checksum(residues)
 
     def decode_sum(self, spec: SegmentSpec, total: Residues) -> Values:

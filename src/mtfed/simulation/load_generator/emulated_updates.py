@@ -10,7 +10,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, append_checksum, compute_checksum
+from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
+    Residues,
+    append_checksum,
+    compute_checksum,
+    count_zero_bits,
+    pack_residues,
+)
 from mtfed.masking.envelopes import SegmentMask, create_mask, seal_envelopes
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Layout
@@ -42,7 +49,8 @@ class UpdateFactory:
         codec, terms = UpdateCodec.from_assignment(layout, assignment), assignment.masking
         step_scales = (_STEP_SCALE,) * len(layout.tensors) if assignment.code else ()
         part: EncoderPart = "all" if assignment.code else "none"
-        is_noisy = site.index % _NOISY_SITE_INTERVAL == 1 and compute_residue_limit(assignment, "") >= 1
+        unit = 1 << count_zero_bits(codec.get_segment(ENCODER_SEGMENT).bits)
+        is_noisy = site.index % _NOISY_SITE_INTERVAL == 1 and compute_residue_limit(assignment, "") >= unit
         if is_noisy or terms is None:
             segments = {
                 spec.name: _create_zeros(spec) for spec in codec.list_segments(assignment.task_shares)
@@ -52,8 +60,8 @@ class UpdateFactory:
                 noise = np.random.default_rng([assignment.round_number, site.index]).integers(
                     -1, 2, len(encoder)
                 )
-                segments[ENCODER_SEGMENT] = append_checksum(noise.astype(encoder.dtype))
-            sizes = dict.fromkeys(segments, 0.0) | {ENCODER_SEGMENT: float(is_noisy)}
+                segments[ENCODER_SEGMENT] = append_checksum((unit * noise).astype(encoder.dtype))
+            sizes = dict.fromkeys(segments, 0.0) | {ENCODER_SEGMENT: float(unit * is_noisy)}
             return pack_update(
                 assignment,
                 segments,
@@ -90,8 +98,10 @@ class UpdateFactory:
             self._seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
         if name not in self._segments:
             zeros = _create_zeros(codec.get_segment(name))
-            mask = create_mask(terms, self._seeds, name, zeros, bound_exponent=1)
-            masked = (zeros + mask.residues).data.cast("B")
+            mask = create_mask(
+                terms, self._seeds, name, zeros, bound_exponent=1 + count_zero_bits(terms.segments[name].bits)
+            )
+            masked = pack_residues(zeros + mask.residues, terms.segments[name].bits)
             self._segments[name] = _MaskedZeros(masked, mask, compute_checksum(mask.residues).tobytes())
         return self._segments[name]
 
