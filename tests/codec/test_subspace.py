@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from mtfed import codec
 from mtfed.codec.migration import IndexRun, Migration, TensorMapping, encode_migration
-from mtfed.codec.subspace import reduce_layout, select_shapes
+from mtfed.codec.subspace import TAIL_BUCKET_COUNT, TAIL_TENSOR, reduce_layout, select_shapes
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
 from tests.aggregation.federation import DEFINITION
@@ -67,3 +67,14 @@ def test_the_shapes_fill_the_value_count_and_keep_the_axis_of_the_codes(value_co
 def test_a_subspace_that_does_not_fit_the_layout_is_refused(shapes):
     with pytest.raises(FormatError, match="the subspace gives tensor"):
         reduce_layout(LAYOUT, Subspace(shapes=shapes))
+
+
+@pytest.mark.parametrize("name", ["custom", TAIL_TENSOR])
+def test_the_coefficients_do_not_grow_beyond_some_code_count(name):
+    def count_coefficients(code_count):
+        layout = create_layout((code_count, 8), (300, 300))
+        layout = replace(layout, tensors=(replace(layout.tensors[0], name=name), layout.tensors[1]))
+        shapes = select_shapes(layout, code_count=code_count, value_count=50_000)
+        return reduce_layout(layout, Subspace(shapes=shapes)).parameter_count
+
+    assert count_coefficients(50_000) == count_coefficients(9000) <= 8 * TAIL_BUCKET_COUNT + 300 * 300

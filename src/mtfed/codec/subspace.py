@@ -21,10 +21,15 @@ from mtfed.codec.kernels import get_read_only_view
 from mtfed.codec.parallel import run_tasks
 from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.masking import INPUT_TENSOR
 from mtfed.runtime.compilation import compile_kernel
 
 MINIMUM_BUCKET_COUNT = 128
 """Fewer buckets learn too slowly, so a model with very many matrices or codes exceeds its value count."""
+TAIL_TENSOR = "tail_weight"
+TAIL_BUCKET_COUNT = 8192
+"""The weights of the codes without rows in a built-in input layer, and the limit of their buckets."""
+_MAXIMUM_UNHASHED_CODE_COUNT = 4096
 
 Array = TypeVar("Array", bound=Any)
 """A NumPy array or a PyTorch tensor."""
@@ -67,19 +72,22 @@ def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dic
     """Return the shapes of a `Subspace` that has at most `value_count` coefficients, if possible.
 
     All axes are limited to one bucket count. The exception is the axis of the first matrix that reads the
-    codes: hashing it would mix a rare code's weights with those of a common one.
+    codes: hashing it mixes a rare code's weights with those of a common one, so it has a limit of its own.
+    So has `TAIL_TENSOR`, whose coefficients are not counted.
     """
+    tail_shapes = {
+        tensor.name: (TAIL_BUCKET_COUNT, tensor.shape[1])
+        for tensor in layout.tensors
+        if tensor.name == TAIL_TENSOR and len(tensor.shape) == 2 and tensor.shape[0] > TAIL_BUCKET_COUNT
+    }
+    layout = replace(layout, tensors=tuple(tensor for tensor in layout.tensors if tensor.name != TAIL_TENSOR))
     matrices = [tensor for tensor in layout.tensors if tensor.is_quantized]
-    input_name = next(
-        (matrix.name for matrix in matrices if any(size % code_count == 0 for size in matrix.shape)), None
-    )
+    input_name, code_axis, code_limit = _find_code_axis(matrices, code_count)
 
     def limit_shape(tensor: TensorSpec, bucket_count: int) -> tuple[int, int]:
-        shape = get_matrix_shape(tensor)
-        code_size = max((size for size in shape if size % code_count == 0), default=0)
         row_count, column_count = (
-            size if (tensor.name, size) == (input_name, code_size) else min(size, bucket_count)
-            for size in shape
+            min(size, code_limit if (tensor.name, axis) == (input_name, code_axis) else bucket_count)
+            for axis, size in enumerate(get_matrix_shape(tensor))
         )
         return row_count, column_count
 
@@ -93,11 +101,23 @@ def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dic
     counts = range(MINIMUM_BUCKET_COUNT, layout.parameter_count + MINIMUM_BUCKET_COUNT + 1, 32)
     bucket_count = counts[max(bisect.bisect(counts, limit, key=count_values) - 1, 0)]
     shapes = {matrix.name: limit_shape(matrix, bucket_count) for matrix in matrices}
-    return {
+    return tail_shapes | {
         matrix.name: shapes[matrix.name]
         for matrix in matrices
         if math.prod(shapes[matrix.name]) < matrix.size
     }
+
+
+def _find_code_axis(matrices: Sequence[TensorSpec], code_count: int) -> tuple[str, int, int]:
+    """Return the name of the first matrix that reads the codes, their axis, and its largest bucket count."""
+    for matrix in matrices:
+        shape = get_matrix_shape(matrix)
+        code_size = max((size for size in shape if size % code_count == 0), default=0)
+        if matrix.name == INPUT_TENSOR:  # Its codes can differ in their number of rows.
+            return matrix.name, 0, shape[0]
+        if code_size:
+            return matrix.name, shape.index(code_size), code_size // code_count * _MAXIMUM_UNHASHED_CODE_COUNT
+    return "", 0, 0
 
 
 def reduce_layout(layout: Layout, subspace: Subspace) -> Layout:
