@@ -1,7 +1,9 @@
 """Running a version on a dataset."""
 
 import contextlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import numpy as np
 import torch
@@ -20,8 +22,9 @@ from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.tasks import create_task_type
 
-INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000
+
+_Result = TypeVar("_Result")
 
 
 def evaluate_model(
@@ -69,18 +72,18 @@ def compute_outputs(
     path_indexes = [index for index, name in enumerate(names) if name in model.linear_paths]
     paths = torch.tensor(np.array([model.linear_paths[names[index]][0] for index in path_indexes]))
     first_columns = np.cumsum([0, *(len(stack_heads(encoder.layout, model, [name])) for name in names)])
-    outputs = np.zeros((len(rows), len(heads)), dtype=np.float32)
-    for batch in iterate_batches(encoder, model, features, rows):
-        start, stop = stop, stop + len(batch)
+    path_columns = torch.from_numpy(first_columns[path_indexes])
+
+    def score_batch(batch: Batch) -> Vector:
+        values = torch.addmm(split_head(heads).bias, encoder.embed(batch), split_head(heads).weights.T).cpu()
         if path_indexes:
-            outputs[start:stop, first_columns[path_indexes]] = compute_path_outputs(
-                filter_features(batch).cpu(), paths
-            )
-        outputs[start:stop] += (
-            torch.addmm(split_head(heads).bias, encoder.embed(batch), split_head(heads).weights.T)
-            .cpu()
-            .numpy()
-        )
+            values[:, path_columns] += compute_path_outputs(filter_features(batch).cpu(), paths)
+        return values.numpy()
+
+    outputs = np.empty((len(rows), len(heads)), dtype=np.float32)
+    for values in map_batches(score_batch, encoder, model, features, rows):
+        start, stop = stop, stop + len(values)
+        outputs[start:stop] = values
         report_progress("Scoring rows", stop, len(rows))
     return outputs
 
@@ -89,20 +92,37 @@ def iterate_embeddings(
     encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
 ) -> Iterator[torch.Tensor]:
     """Yield the embeddings of `rows` in batches."""
-    return map(encoder.embed, iterate_batches(encoder, model, features, rows))
+    return map_batches(encoder.embed, encoder, model, features, rows)
 
 
-def iterate_batches(
-    encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
-) -> Iterator[Batch]:
-    """Yield the features of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
+def map_batches(
+    function: Callable[[Batch], _Result],
+    encoder: Encoder,
+    model: Model,
+    features: RowFeatures,
+    rows: NDArray[np.intp],
+) -> Iterator[_Result]:
+    """Yield `function` of each batch of `rows`. `encoder` is bound to `model` until the iterator ends.
+
+    The threads that a small built-in encoder cannot use within a batch take other batches.
+    """
+    size, thread_count = encoder.batch_size, torch.get_num_threads()
+
+    @torch.no_grad()
+    def run_batch(start: int) -> _Result:
+        return function(gather_features(features, rows[start : start + size], encoder.device))
+
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind_parameters` does not write.
     with (
         limit_threads(encoder.layout),
         encoder.bind_parameters(from_dlpack(model.encoder).to(encoder.device)),
     ):
-        for start in range(0, len(rows), INFERENCE_BATCH_SIZE):
-            yield gather_features(features, rows[start : start + INFERENCE_BATCH_SIZE], encoder.device)
+        starts, is_thread_safe = range(0, len(rows), size), encoder.controls.preserves_parameters
+        if is_thread_safe and torch.get_num_threads() == 1 < min(thread_count, len(starts)):
+            with ThreadPoolExecutor(thread_count) as executor:
+                yield from executor.map(run_batch, starts)
+        else:
+            yield from map(run_batch, starts)
 
 
 def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vector:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
+from mtfed.data.features.subject_index import SubjectIndex, hash_integers
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
@@ -41,20 +42,21 @@ def measure_evidence(
     size = min(
         compute_head_subject_limit(encoder.layout.parameter_count) // _HEAD_SAMPLE_RATIO, _MAXIMUM_CLASS_SIZE
     )
-    order = np.random.default_rng(int.from_bytes(key)).permutation(dataset.row_count)  # Tasks share rows.
+    generator = np.random.default_rng(int.from_bytes(key))
+    index, row_key = dataset.subject_index, int(generator.integers(2**63))
+    order = generator.permutation(len(index))  # Tasks share subjects and rows.
     class_counts, samples = {}, {}
     for task, task_type in task_types.items():
-        rows = order[~np.isnan(dataset.labels[task][order])]
-        labels, subject_ids = dataset.labels[task][rows], dataset.subject_ids[rows]
-        is_high = labels > (np.median(labels) if task_type.is_continuous else 0.5)
-        _, indexes, row_counts = np.unique(subject_ids, return_inverse=True, return_counts=True)
+        labels = dataset.labels[task]
+        threshold = np.median(labels[~np.isnan(labels)]) if task_type.is_continuous else 0.5
+        masks = labels <= threshold, labels > threshold
+        row_counts = np.array([index.count_rows(mask) for mask in masks])
         if not task_type.is_continuous:
-            class_counts[task] = add_noise(
-                task, np.bincount(is_high, 1 / row_counts[indexes], minlength=2).astype(float)
-            )
+            class_counts[task] = add_noise(task, (row_counts / row_counts.sum(0).clip(min=1)).sum(1))
         if task in model.heads:
             samples[task] = [
-                _select_subjects(dataset, rows[is_high == value])[:size] for value in (False, True)
+                _select_rows(index, order[subject_counts[order] > 0][:size], mask, row_key)
+                for subject_counts, mask in zip(row_counts, masks, strict=True)
             ]
     tables = {}
     if samples:
@@ -72,9 +74,11 @@ def measure_evidence(
     }
 
 
-def _select_subjects(dataset: Dataset, rows: Rows) -> Rows:
-    """Return the first of `rows` of each subject, in their order."""
-    return rows[np.sort(np.unique(dataset.subject_ids[rows], return_index=True)[1])]
+def _select_rows(index: SubjectIndex, subjects: Rows, is_member: NDArray[np.bool_], key: int) -> Rows:
+    """Return a random row of each of `subjects`, among those where `is_member` is true."""
+    rows, positions = index.list_rows(subjects)
+    order = np.lexsort((hash_integers(rows, key), ~is_member[rows], positions))
+    return rows[order[positions.searchsorted(np.arange(len(subjects)))]]
 
 
 def count_tables(
@@ -91,7 +95,7 @@ def count_tables(
     The thresholds are public, and no subject's row or output depends on another subject.
     """
     tables = np.zeros((len(task_types), 4))
-    by_subject = np.lexsort((dataset.prediction_times, dataset.subject_ids))
+    by_subject = dataset.subject_index.list_rows(np.arange(len(dataset.subject_index)))[0]
     for table, (task, task_type) in zip(tables, task_types.items(), strict=True):
         rows = by_subject[~np.isnan(dataset.labels[task][by_subject])]
         subjects, starts, counts = np.unique(dataset.subject_ids[rows], return_index=True, return_counts=True)

@@ -12,7 +12,9 @@ from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from mtfed.data.labels.scale import STANDARDIZED_LABEL_LIMIT, compute_label_limit
@@ -25,12 +27,16 @@ class TaskLoss(ABC):
     task_type: TaskType
 
     @abstractmethod
-    def scale_labels(self, labels: Tensor) -> Tensor:
+    def scale_labels(self, labels: Tensor, limit: float = STANDARDIZED_LABEL_LIMIT) -> Tensor:
         """Convert labels to targets, each by itself. NaN stays NaN."""
 
     def scale_site_labels(self, labels: Tensor) -> Tensor:
         """Like `scale_labels`, for all labels of a site. It clips only those far from the others."""
-        return self.scale_labels(labels)
+        return self.scale_labels(labels, self.compute_site_limit(labels.numpy()))
+
+    def compute_site_limit(self, labels: NDArray[np.float32]) -> float:
+        """Return the largest magnitude of the targets of a site that has `labels`."""
+        return STANDARDIZED_LABEL_LIMIT
 
     @abstractmethod
     def compute_means(self, outputs: Tensor) -> Tensor:
@@ -54,7 +60,7 @@ class TaskLoss(ABC):
 
 
 class LogisticLoss(TaskLoss):
-    def scale_labels(self, labels: Tensor) -> Tensor:
+    def scale_labels(self, labels: Tensor, limit: float = STANDARDIZED_LABEL_LIMIT) -> Tensor:
         return labels
 
     def compute_means(self, outputs: Tensor) -> Tensor:
@@ -74,16 +80,14 @@ class LogisticLoss(TaskLoss):
 
 
 class SquaredLoss(TaskLoss):
-    def scale_labels(self, labels: Tensor) -> Tensor:
+    def scale_labels(self, labels: Tensor, limit: float = STANDARDIZED_LABEL_LIMIT) -> Tensor:
         settings = self.task_type.settings
         targets = (labels - settings.mean) / settings.std
-        return targets.clamp(-STANDARDIZED_LABEL_LIMIT, STANDARDIZED_LABEL_LIMIT)
-
-    def scale_site_labels(self, labels: Tensor) -> Tensor:
-        settings = self.task_type.settings
-        targets = (labels - settings.mean) / settings.std
-        limit = compute_label_limit(targets[~targets.isnan()].abs().numpy(), settings)
         return targets.clamp(-limit, limit)
+
+    def compute_site_limit(self, labels: NDArray[np.float32]) -> float:
+        settings = self.task_type.settings
+        return compute_label_limit(np.abs(labels[~np.isnan(labels)] - settings.mean) / settings.std, settings)
 
     def compute_means(self, outputs: Tensor) -> Tensor:
         return outputs

@@ -2,11 +2,13 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.features.subject_index import SubjectIndex
 from mtfed.data.rules.records import DataRules
 
 Features = EventFeatures | NDArray[np.float32]
@@ -28,6 +30,15 @@ class Dataset:
     @property
     def row_count(self) -> int:
         return len(self.subject_ids)
+
+    @cached_property
+    def subject_index(self) -> SubjectIndex:
+        return SubjectIndex(self.subject_ids, self.prediction_times)
+
+    def count_subjects(self, rows: NDArray[np.integer] | NDArray[np.bool_]) -> int:
+        is_counted = np.zeros(self.row_count, np.bool_)
+        is_counted[rows] = True
+        return int(np.count_nonzero(self.subject_index.count_rows(is_counted)))
 
     def get_label_counts(self) -> dict[str, int]:
         return {task: int(np.count_nonzero(~np.isnan(labels))) for task, labels in self.labels.items()}

@@ -10,8 +10,10 @@ def split_classes(labels: NDArray[np.float32]) -> list[NDArray[np.intp]]:
     The labels decide whether a task is binary, because the coordinator could declare it a regression.
     """
     rows = np.flatnonzero(~np.isnan(labels))
-    values = np.unique(labels[rows])
-    if not 0 < len(values) <= 2:
+    values = labels[rows]
+    if not len(values):
         return [rows]
-    is_negative = labels[rows] == values[0]
-    return [rows[is_negative], rows[~is_negative]]
+    is_negative = values == values.min()
+    return (
+        [rows[is_negative], rows[~is_negative]] if (is_negative | (values == values.max())).all() else [rows]
+    )

@@ -41,6 +41,9 @@ from mtfed.protocol.errors import ConfigurationError
 _CPU = torch.device("cpu")
 _TEST_ROW_COUNT = 5
 _CUSTOM_RATE_FACTOR = 0.7
+_BATCH_SIZE = 256
+_BATCH_CELL_COUNT = 2**20
+"""A dense batch for inference has at most this many rows times codes."""
 
 
 class Encoder:
@@ -58,7 +61,7 @@ class Encoder:
         seed: int = 0,
         definition_version: int = DEFINITION_VERSION,
     ) -> None:
-        self.device = _CPU
+        self.device, self.batch_size = _CPU, _BATCH_SIZE
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
         self.trained_tensors: list[TrainedTensor] = []
         """One for each tensor of the layout, within `bind_subspace`."""
@@ -79,7 +82,10 @@ class Encoder:
             embedding_size = EMBEDDING_SIZE
             self.step_scales = [self.module.step_scales[key] for key in self.parameters]
         else:
-            self.controls = EncoderControls()
+            self.controls, self.batch_size = (
+                EncoderControls(),
+                min(_BATCH_CELL_COUNT // len(features), _BATCH_SIZE),
+            )
             tensors = tuple(
                 TensorSpec(name=key, shape=tuple(value.shape), is_quantized=value.squeeze().ndim > 1)
                 for key, value in self.parameters.items()

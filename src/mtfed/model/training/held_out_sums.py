@@ -108,18 +108,16 @@ def _draw_rows(
 ) -> tuple[SubjectRows, dict[str, float]]:
     """Return rows of the tasks `names`, and how many subjects each task's drawn ones stand for."""
     factors = dict.fromkeys(names, 1.0)
-    labels = {name: np.full(dataset.row_count, np.nan, np.float32) for name in context.statistics}
-    labels |= {name: dataset.labels[name] for name in names if name in dataset.labels}
     if not (draws_all or context.has_budget):
         factors = {name: context.sampler.compute_expansion_factor(name) for name in names}
+    subjects = {name: np.arange(len(dataset.subject_index)) for name in names if name in dataset.labels}
     if max(factors.values()) > 1:
-        subjects, indexes = np.unique(dataset.subject_ids, return_inverse=True)
-        draws = KeyedNoise(derive_key(context.key, "subjects"), subjects).draw_uniform()[indexes]
-        labels |= {name: np.where(draws * factors[name] < 1, labels[name], np.nan) for name in names}
-    dataset = dataclasses.replace(dataset, labels=labels)
-    rows = draw_subject_rows(dataset, context.directive, context.key, limit)
+        generator = np.random.default_rng(int.from_bytes(derive_key(context.key, "subjects")))
+        draws = generator.random(len(dataset.subject_index))
+        subjects = {name: np.flatnonzero(draws * factors[name] < 1) for name in subjects}
+    rows = draw_subject_rows(dataset, context.directive, context.key, limit, subjects=subjects)
     if not context.has_budget:  # The heads have trained on these targets, which can have a wider range.
-        targets = scale_labels(dataset, context.directive, rows.rows)
+        targets = scale_labels(context, dataset.labels, rows.rows)
         rows = dataclasses.replace(rows, targets=rows.targets.where(rows.targets.isnan(), targets))
     return rows, factors
 

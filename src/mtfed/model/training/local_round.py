@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Mapping, MutableMapping
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Any, TypeVar, cast
 
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset
@@ -11,11 +12,14 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.noise import derive_key
 from mtfed.model.training.sampling import RowSampler
 from mtfed.model.training.training_features import TrainingFeatures
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.validation import Baseline
 from mtfed.tasks.statistics import TaskStatistics
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -77,6 +81,15 @@ class RoundContext:
     has_budget: bool
     statistics: Mapping[str, TaskStatistics]
     """For each task of the directive's `loss_weights`."""
+    cached_results: dict[object, Any] = field(repr=False)
+    """They last as long as the trainer and its data."""
+
+    def compute_once(self, function: Callable[..., _Result], *arguments: object) -> _Result:
+        """Return `function(dataset.training, *arguments)`, which is too slow to repeat in each round."""
+        key = function, hash_bytes(encode(arguments))
+        if key not in self.cached_results:
+            self.cached_results[key] = function(self.dataset.training, *arguments)
+        return cast(_Result, self.cached_results[key])
 
     @property
     def directive(self) -> TrainingDirective:

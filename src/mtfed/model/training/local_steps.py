@@ -100,7 +100,7 @@ def _train_encoder(
     targets = (
         compute_encoder_targets(context, batches.sample, cache.embed_rows(rows))
         if minimum
-        else scale_labels(context.dataset.training, directive, rows)
+        else scale_labels(context, context.dataset.training.labels, rows)
     )
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows

@@ -21,7 +21,6 @@ _REVISED_FRACTION = 0.05
 """Of the subjects for their removal or their features, and of the variance for their labels."""
 _LABEL_SUBJECT_COUNT = 4096
 _FEATURE_SUBJECT_COUNT = 256
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _SUBJECT_DTYPE = np.dtype(
     [("subject_id", "<i8"), ("last_time", "<M8[us]"), ("mean_label", "<f4"), ("feature_hash", "<u4")]
 )
@@ -63,23 +62,21 @@ def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Basel
 
 
 def _sample_subjects(dataset: Dataset, task: str) -> Subjects:
-    rows = np.flatnonzero(~np.isnan(dataset.labels[task]))
-    rows = rows[np.argsort(dataset.prediction_times[rows], kind="stable")[::-1]]
-    subject_ids, indexes = np.unique(dataset.subject_ids[rows], return_index=True)
-    selected = np.argsort(subject_ids.astype(np.uint64) * _HASH_MULTIPLIER)[:_LABEL_SUBJECT_COUNT]
-    subjects = np.zeros(len(selected), _SUBJECT_DTYPE)
-    subjects["subject_id"] = subject_ids[selected]
-    subjects["last_time"] = dataset.prediction_times[rows[indexes[selected]]]
+    index, labels = dataset.subject_index, dataset.labels[task]
+    rows = index.find_last_rows(index.sample_subjects(labels, _LABEL_SUBJECT_COUNT), labels)
+    subjects = np.zeros(len(rows), _SUBJECT_DTYPE)
+    subjects["subject_id"], subjects["last_time"] = dataset.subject_ids[rows], dataset.prediction_times[rows]
     return _describe_subjects(dataset, task, subjects)
 
 
 def _describe_subjects(dataset: Dataset, task: str, sample: Subjects) -> Subjects:
     """Return `sample` with its values in `dataset`. A subject without a row has the label NaN."""
-    subjects, order = sample.copy(), np.argsort(sample["subject_id"])
-    rows = np.flatnonzero(
-        ~np.isnan(dataset.labels[task]) & np.isin(dataset.subject_ids, sample["subject_id"])
+    subjects, index = sample.copy(), dataset.subject_index
+    _, present, indexes = np.intersect1d(
+        index.subject_ids, sample["subject_id"], assume_unique=True, return_indices=True
     )
-    indexes = order[sample["subject_id"][order].searchsorted(dataset.subject_ids[rows])]
+    rows, positions = index.list_labelled_rows(present, dataset.labels[task])
+    indexes = indexes[positions]
     is_known = dataset.prediction_times[rows] <= sample["last_time"][indexes]
     rows, indexes = rows[is_known], indexes[is_known]
     label_sums = np.bincount(indexes, dataset.labels[task][rows], len(sample))

@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
-from mtfed.model.training.subject_index import LabelClass, SubjectIndex
-from mtfed.model.training.subject_index import Rows as Rows
+from mtfed.data.features.subject_index import Rows as Rows
+from mtfed.data.features.subject_index import hash_integers
+from mtfed.model.training.label_classes import LabelClass, list_label_classes
 from mtfed.protocol.learning import TrainingSettings
 
 SUBJECT_WEIGHT_FACTOR = 3
@@ -106,9 +107,11 @@ class RowSampler:
 
     def __init__(self, dataset: Dataset, head_subject_limit: int = MAXIMUM_HEAD_SUBJECT_COUNT) -> None:
         self.dataset = dataset
-        self.index = index = SubjectIndex(dataset)
+        self.index = index = dataset.subject_index
         self._head_subject_limit = head_subject_limit
-        self.classes = {task: classes for task in dataset.labels if (classes := index.split_classes(task))}
+        self.classes = {
+            task: classes for task in dataset.labels if (classes := list_label_classes(dataset, task))
+        }
         """It has the tasks with at least one label."""
         self.row_counts = {
             task: sum((label_class.row_counts for label_class in classes[1:]), classes[0].row_counts)
@@ -158,7 +161,7 @@ class RowSampler:
         reduces the sample. The weights are divided by `compute_expansion_factor`, because the bound on a
         subject's term would clip larger ones.
         """
-        subject_draws, row_key = generator.random(len(self.index)), generator.integers(2**64, dtype=np.uint64)
+        subject_draws, row_key = generator.random(len(self.index)), int(generator.integers(2**63))
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
             factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
@@ -171,7 +174,7 @@ class RowSampler:
                 subjects = np.flatnonzero((subject_draws < subject_fraction) & (label_class.row_counts > 0))
                 rows = self.index.list_rows(subjects)[0]
                 rows = rows[label_class.contains_rows(rows)]
-                rows = rows[_hash_rows(rows, row_key) < probability]
+                rows = rows[hash_integers(rows, row_key) / 2.0**64 < probability]  # Tasks share their rows.
                 inclusions = np.full(len(rows), inclusion := subject_fraction * probability)
                 if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
@@ -284,11 +287,3 @@ class RowSampler:
         return np.stack(
             [self._row_weights[task][subjects] * ~np.isnan(labels[task][rows]) for task in tasks], 1
         )
-
-
-def _hash_rows(rows: Rows, key: np.uint64) -> NDArray[np.float64]:
-    """Return a uniform number for each row that all tasks share, so that they draw the same rows."""
-    values = rows.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + key
-    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):  # SplitMix64.
-        values = (values ^ values >> np.uint64(shift)) * np.uint64(multiplier)
-    return values / 2.0**64

@@ -1,7 +1,7 @@
 """Rows and embeddings in which no subject depends on another, as a bound on each subject's term needs."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,16 +12,17 @@ from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import gather_features
-from mtfed.model.evaluation import INFERENCE_BATCH_SIZE
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows
 from mtfed.protocol.learning import TrainingDirective
+from mtfed.tasks.statistics import Doubles
 
 SUBJECT_ROW_COUNT = 8
 """A subject's terms use this many rows of a task. A single positive hour that stood for the whole stay
 would exceed the bound."""
+_NO_ROWS = np.empty(0, np.intp)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,28 +39,53 @@ class SubjectRows:
 
 
 def draw_subject_rows(
-    dataset: Dataset, directive: TrainingDirective, key: bytes, limit: int = SUBJECT_ROW_COUNT
+    dataset: Dataset,
+    directive: TrainingDirective,
+    key: bytes,
+    limit: int = SUBJECT_ROW_COUNT,
+    *,
+    subjects: Mapping[str, Rows] | None = None,
 ) -> SubjectRows:
-    """Return up to `limit` evenly spaced rows of each subject and task."""
-    targets = torch.full((dataset.row_count, len(directive.loss_weights)), torch.nan)
+    """Return up to `limit` evenly spaced rows of each subject and task.
+
+    `subjects` restricts the tasks, and has the subject indexes of each.
+    """
+    index, names = dataset.subject_index, list(directive.loss_weights)
+    if subjects is None:
+        subjects = dict.fromkeys(names, np.arange(len(index)))
+    draws, drawn_subjects = np.zeros(len(index)), np.unique(np.concatenate([_NO_ROWS, *subjects.values()]))
+    draws[drawn_subjects] = KeyedNoise(key, index.subject_ids[drawn_subjects]).draw_uniform()
+    selections = {
+        name: _space_rows(dataset, name, task_subjects, draws[task_subjects], limit)
+        for name, task_subjects in subjects.items()
+    }
+    rows = np.unique(np.concatenate([_NO_ROWS, *(rows for rows, _ in selections.values())]))
+    targets = torch.full((len(rows), len(names)), torch.nan)
     row_counts = torch.zeros_like(targets)
-    by_subject = np.lexsort((dataset.prediction_times, dataset.subject_ids))
-    for index, name in enumerate(directive.loss_weights):
-        rows = by_subject[~np.isnan(dataset.labels[name][by_subject])]
-        subjects, starts, counts = np.unique(dataset.subject_ids[rows], return_index=True, return_counts=True)
-        indexes, ranks = np.nonzero(np.arange(limit) < counts[:, None])
-        strides = np.maximum(counts / limit, 1)[indexes]
-        offsets = (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)[indexes]
-        offsets = (offsets + ranks * counts[indexes]) // np.minimum(counts, limit)[indexes]
-        rows = rows[starts[indexes] + offsets]
-        row_counts[rows, index] = torch.from_numpy(strides).float()
-        labels = torch.from_numpy(dataset.labels[name][rows])
-        targets[rows, index] = create_task_loss(directive.tasks[name]).scale_labels(labels)
-    rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
-    subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)[1]
+    for name, (task_rows, strides) in selections.items():
+        labels = torch.from_numpy(dataset.labels[name][task_rows])
+        cells = rows.searchsorted(task_rows), names.index(name)
+        targets[cells] = create_task_loss(directive.tasks[name]).scale_labels(labels)
+        row_counts[cells] = torch.from_numpy(strides).float()
+    order = np.lexsort((dataset.prediction_times[rows], dataset.subject_ids[rows]))
     return SubjectRows(
-        rows=rows, subject_indexes=subject_indexes, targets=targets[rows], row_counts=row_counts[rows]
+        rows=rows[order],
+        subject_indexes=np.unique(dataset.subject_ids[rows[order]], return_inverse=True)[1],
+        targets=targets[order],
+        row_counts=row_counts[order],
     )
+
+
+def _space_rows(
+    dataset: Dataset, task: str, subjects: Rows, draws: Doubles, limit: int
+) -> tuple[Rows, Doubles]:
+    """Return the drawn rows, and the number of labelled rows that each stands for."""
+    rows, positions = dataset.subject_index.list_labelled_rows(subjects, dataset.labels[task])
+    counts = np.bincount(positions, minlength=len(subjects))
+    positions, ranks = np.nonzero(np.arange(limit) < counts[:, None])
+    starts, counts = (counts.cumsum() - counts)[positions], counts[positions]
+    offsets = ((counts * draws[positions]).astype(np.intp) + ranks * counts) // np.minimum(counts, limit)
+    return rows[starts + offsets], np.maximum(counts / limit, 1)
 
 
 @torch.no_grad()
@@ -79,6 +105,9 @@ def embed_subject_rows(
 def iterate_blocks(context: RoundContext, rows: SubjectRows, rows_per_subject: int) -> Iterator[slice]:
     """Yield batches of whole subjects. A custom encoder may mix rows, so under a budget each has one."""
     is_isolated = context.has_budget and not isinstance(context.encoder.module, BuiltinEncoder)
-    size, indexes = 1 if is_isolated else INFERENCE_BATCH_SIZE // rows_per_subject, rows.subject_indexes
+    size, indexes = (
+        1 if is_isolated else max(context.encoder.batch_size // rows_per_subject, 1),
+        rows.subject_indexes,
+    )
     starts = indexes.searchsorted(range(0, indexes.max(initial=-1) + 1 + size, size))
     return itertools.starmap(slice, itertools.pairwise(starts.tolist()))

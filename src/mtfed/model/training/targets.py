@@ -1,28 +1,34 @@
 """The targets of a sample: the scaled labels, changed as `mtfed.model.training.influence` describes."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import split_head
+from mtfed.codec import Vector, split_head
 from mtfed.data.dataset import Dataset
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, Sample
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import TaskSettings
 
 
-def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
+def scale_labels(context: RoundContext, labels: Mapping[str, Vector], rows: Rows) -> Tensor:
     """Return `[row_count, task_count]`, with 0 where a row has no label."""
-    columns = [
-        create_task_loss(directive.tasks[name]).scale_site_labels(torch.tensor(dataset.labels[name]))[rows]
-        for name in directive.loss_weights
-    ]
+    columns = []
+    for name in context.directive.loss_weights:
+        task = context.directive.tasks[name]
+        limit = context.compute_once(_compute_label_limit, name, task)
+        values = torch.from_numpy(labels[name][rows]) if name in labels else torch.zeros(len(rows))
+        columns.append(create_task_loss(task).scale_labels(values, limit))
     return torch.stack(columns, dim=1).nan_to_num()
+
+
+def _compute_label_limit(training: Dataset, name: str, task: TaskSettings) -> float:
+    return create_task_loss(task).compute_site_limit(training.labels[name])
 
 
 def correct_selection_bias(
@@ -45,7 +51,7 @@ def correct_selection_bias(
 
 def compute_head_targets(context: RoundContext, sample: Sample, embeddings: Tensor) -> Tensor:
     """Return the targets of the heads' sums, which bound each subject's term by itself."""
-    targets = scale_labels(context.dataset.training, context.directive, sample.rows)
+    targets = scale_labels(context, context.dataset.training.labels, sample.rows)
     for name, cells, outputs, weights in _iterate_tasks(context, sample, embeddings, targets):
         targets[cells] = correct_selection_bias(context, name, outputs, targets[cells], weights)
     return targets

@@ -1,5 +1,8 @@
 """One site's work in one round, with or without a privacy budget."""
 
+import dataclasses
+from typing import Any
+
 import numpy as np
 
 from mtfed.data.dataset import SiteDataset
@@ -14,7 +17,7 @@ from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
 from mtfed.model.training.training_features import TrainingFeatures
-from mtfed.model.training.validation import add_validation_statistics
+from mtfed.model.training.validation import add_validation_statistics, limit_subjects
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
@@ -48,7 +51,8 @@ class LocalTrainer:
         self._encoder = load_encoder(definition, device=device)
         if budget is None:
             self._encoder.controls.compile_kernels(self._encoder.device)
-        self._dataset = dataset
+        self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
+        self._cached_results: dict[object, Any] = {}
         self._sampler = RowSampler(
             dataset.training, compute_head_subject_limit(definition.layout.parameter_count)
         )
@@ -92,6 +96,7 @@ class LocalTrainer:
             minimum_subject_count=self._minimum_subject_count,
             reports_metrics=self._reports_metrics,
             has_budget=self._budget is not None,
+            cached_results=self._cached_results,
             statistics={
                 name: create_statistics(head_size, inputs.directive.extra_fields.get(name, {}))
                 for name in inputs.directive.loss_weights

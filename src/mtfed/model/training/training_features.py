@@ -20,6 +20,8 @@ CODE_MINIMUM_FRACTION = 0.25
 """A code needs this fraction of `minimum_subject_count` subjects, and at least two."""
 
 _BLOCK_ROW_COUNT = 4096
+_MAXIMUM_SUBJECT_COUNT = 2**17
+"""A larger task counts a sample of its subjects, so a code must be that much more common."""
 _NORM_QUANTILE = 0.8
 _NORM_FACTOR = 1.5
 """The limit of a row's norm is this multiple of that quantile over a task's subjects."""
@@ -40,11 +42,7 @@ class TrainingFeatures:
         self._norm_limit = math.inf
         if minimum_subject_count > 1:
             subject_counts, self._norm_limit = _survey_subjects(dataset)
-        self._rare_codes = {
-            task: is_rare
-            for task, counts in subject_counts.items()
-            if (is_rare := (counts > 0) & (counts < code_minimum)).any()
-        }
+        self._rare_codes = {task: counts < code_minimum for task, counts in subject_counts.items()}
 
     def __len__(self) -> int:
         return self._dataset.row_count
@@ -89,18 +87,17 @@ def _survey_subjects(dataset: Dataset) -> tuple[dict[str, NDArray[np.intp]], flo
 
     A subject's last row has every code of its earlier rows.
     """
-    newest_first = np.argsort(dataset.prediction_times, kind="stable")[::-1]
-    is_last_row = np.zeros((len(dataset.labels), dataset.row_count), bool)
-    for index, labels in enumerate(dataset.labels.values()):
-        rows = newest_first[~np.isnan(labels[newest_first])]
-        is_last_row[index, rows[np.unique(dataset.subject_ids[rows], return_index=True)[1]]] = True
-    counts = np.zeros((len(dataset.labels), dataset.features.shape[1]), np.intp)
-    rows, squares = np.flatnonzero(is_last_row.any(0)), np.zeros(dataset.row_count, np.float32)
+    index, last_rows = dataset.subject_index, {}
+    for task, labels in dataset.labels.items():
+        last_rows[task] = index.find_last_rows(index.sample_subjects(labels, _MAXIMUM_SUBJECT_COUNT), labels)
+    rows = np.unique(np.concatenate([np.empty(0, np.intp), *last_rows.values()]))
+    is_last_row = np.array([np.isin(rows, task_rows) for task_rows in last_rows.values()])
+    counts, squares = np.zeros((len(last_rows), dataset.features.shape[1]), np.intp), np.zeros(len(rows))
     for start in range(0, len(rows), _BLOCK_ROW_COUNT):
-        block = rows[start : start + _BLOCK_ROW_COUNT]
-        features = gather_rows(dataset.features, block)
+        block = slice(start, start + _BLOCK_ROW_COUNT)
+        features = gather_rows(dataset.features, rows[block])
         entry_squares = np.einsum("ij,ij->i", features.channels, features.channels)
-        squares[block] = np.bincount(features.row_indexes, entry_squares, len(block))
+        squares[block] = np.bincount(features.row_indexes, entry_squares, len(features))
         for task_counts, is_counted in zip(counts, is_last_row[:, block], strict=True):
             codes = features.codes[is_counted.repeat(np.diff(features.offsets))]
             task_counts += np.bincount(codes, minlength=len(task_counts))

@@ -1,5 +1,6 @@
 """The aggregates that a site reports about the base version. See journal/validation-reports.md."""
 
+import dataclasses
 import math
 from collections.abc import Mapping
 
@@ -25,6 +26,8 @@ from mtfed.tasks.statistics import TaskStatistics
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """A task with more rows has an equal number of each subject's, and at least one."""
+MAXIMUM_VALIDATION_SUBJECT_COUNT = 16_384
+"""Rounds use a sample of a task's validation subjects beyond this many."""
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _VARYING_NOISE_FRACTION = 0.2
@@ -33,15 +36,30 @@ _SHARED_NOISE_FACTOR = 2
 """The noise in the sum over the sites that is new in each round, relative to one site's constant noise."""
 
 
+def limit_subjects(dataset: Dataset) -> Dataset:
+    """Keep the labels of at most `MAXIMUM_VALIDATION_SUBJECT_COUNT` subjects of each task."""
+    index = dataset.subject_index
+    if len(index) <= MAXIMUM_VALIDATION_SUBJECT_COUNT or not dataset.labels:
+        return dataset
+    labels = {task: np.full_like(values, np.nan) for task, values in dataset.labels.items()}
+    for task, values in dataset.labels.items():
+        rows = index.list_rows(index.sample_subjects(values, MAXIMUM_VALIDATION_SUBJECT_COUNT))[0]
+        labels[task][rows] = values[rows]
+    is_labelled = ~np.isnan(list(labels.values())).all(0)
+    return dataclasses.replace(dataset, labels=labels).select_rows(np.flatnonzero(is_labelled))
+
+
 def add_validation_statistics(context: RoundContext) -> None:
     """Report on the base version's own model, for each task whose scope is `report`."""
-    directive, training = context.directive, context.dataset.training
+    directive = context.directive
     tasks = {
         name: terms
         for name, terms in context.statistics.items()
         if directive.validation_scopes.get(name, "report") == "report"
     }
-    unreportable_tasks = find_unreportable_tasks(training, {name: directive.tasks[name] for name in tasks})
+    unreportable_tasks = context.compute_once(
+        find_unreportable_tasks, {name: directive.tasks[name] for name in tasks}
+    )
     reports = validate_model(
         context.encoder,
         context.inputs.served,
@@ -55,7 +73,9 @@ def add_validation_statistics(context: RoundContext) -> None:
             sums = tasks[name]["validation"]
             sums["training_subject_count"] = context.sampler.subject_counts[name]
             # The validation subjects alone are too few to show a long tail under the noise.
-            sums["clipped_subject_sum"] += count_clipped_subjects(training, name, directive.tasks[name])
+            sums["clipped_subject_sum"] += context.compute_once(
+                count_clipped_subjects, name, directive.tasks[name]
+            )
     if context.minimum_subject_count and directive.shares_validation_noise:
         for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
             site_count = directive.noise_site_counts[name]

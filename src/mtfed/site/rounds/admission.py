@@ -68,7 +68,7 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
         allows_reduced_encoder_noise=policy.allows_reduced_encoder_noise,
     )
     for task, subject_count in count_subjects(policy, training).items():
-        counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
+        counts = [training.count_subjects(rows) for rows in split_classes(training.labels[task])]
         class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
         explanation = (
             f"it has {subject_count} training subjects{class_detail}, and minimum_subject_count is {minimum}"
@@ -114,6 +114,6 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
 
 def count_subjects(policy: Policy, training: Dataset) -> dict[str, int]:
     return {
-        task: len(np.unique(training.subject_ids[~np.isnan(training.labels[task])]))
+        task: training.count_subjects(~np.isnan(training.labels[task]))
         for task in filter(policy.allows_task, sorted(training.labels))
     }
