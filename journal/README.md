@@ -27,6 +27,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [learner-interface](learner-interface.md) | The learner behind an interface |
 | | [task-types-and-one-trainer](task-types-and-one-trainer.md) | One trainer, task types without PyTorch, and heads with several outputs |
 | | [challenger-cycles](challenger-cycles.md) | Later cycles as challengers |
+| | [budget-fits-the-cycle](budget-fits-the-cycle.md) | Spreading a privacy budget over a cycle |
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
@@ -274,7 +275,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
-- [Under a budget, pH with the default scaling is worse than a constant (open)](narrow-label-under-a-budget.md)
+- [Under a budget, pH with the default scaling was worse than a constant](narrow-label-under-a-budget.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
 - [A site that was newer than its replicas was told to upgrade](newer-site-called-too-old.md)
 - [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)

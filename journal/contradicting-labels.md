@@ -43,5 +43,17 @@ The .057 came from the challenger, which was trained without the site, and promo
 - No correct site withheld a task in any run: of 35 pairs on 12 natural sites, 720 on 120, and 114 or 117 on 24 synthetic ones. Two inversions at 120 sites, before the finishing rounds, cost .013 and .000.
 - On 24 synthetic sites, the rare task lost .001. Before the finishing rounds, five tasks of another such cohort lost .003 to .009.
 - On real processes, a converged rare task kept .783 through a wrong export and its correction, with only that site named.
-- With ε = 3 at all 12 natural sites, an inverted outcome was withheld in round 2 and cost nothing. **An inverted regression cost .43 and was not found**; another draw of the noise found it in round 7, and ended at an R² of .45. The model must first learn the direction from noisy releases, and the budget then has no round left for a challenger. This is open, with an expected failure.
+- With ε = 3 at all 12 natural sites, an inverted outcome was withheld in round 2 and cost nothing. **An inverted regression cost .43 and was not found**; another draw of the noise found it in round 7, and ended at an R² of .45. The model must first learn the direction from noisy releases, and the budget then has no round left for a challenger. See the next section.
 - A load test found that a cycle which forgets a site cleared the medians, so that the faulty site resumed for a round. A missing median no longer ends a withholding.
+
+## If every site has a budget
+
+An inverted site shortens a regression's head without turning it, so the finishing rounds can repair it, if the budget [reaches them](budget-fits-the-cycle.md) and the site withholds by then.
+The cells are measured on the test's federation: 7 sites, 2,400 subjects, ε = 3, and 27% of the labels inverted.
+
+| Change, each added to the last | Verdict in round | Loss of R² |
+|---|---|---|
+| The budget lasts the cycle; five seeds | 6 to 12 | .004 to .114 |
+| The table's thresholds are the head's mean output and the labels' mean, in place of 0; every round votes; releases are averaged by their precision, without those of a constant head; eight seeds | 5 to 7 | .003 to .024, and .010 on average |
+
+A young head's outputs vary less than its bias errs, so with a threshold of 0 all subjects were in one column. Under the default scaling, all labels could be in one row too.

@@ -49,10 +49,16 @@ The validation subjects are a tenth, so they have too few events to fit a scale 
 
 - A rare outcome with about 5 validation positives and no linear signal has no evidence, even if another task's features rank it well. A lower threshold would give a fifth of the tasks without a signal evidence (calculated).
 - A strong nonlinear signal in a small federation can end up to .1 below 0.4.3, whose rules regularized the encoder itself.
-- A default privacy budget ends before the finishing rounds. On four seeds, a strong outcome's mean risk then ends 3% too high, against 0.6% in 0.4.3. Not tried: shortening the cycle to the budget, whose remainder the coordinator does not know.
+- A privacy budget [pays for them](budget-fits-the-cycle.md).
 
 [Quality](../docs/quality.md#little-data) has the results on new seeds.
 
 ## Large data
 
 A path is trained only for a task with few events or in a small federation, and the finishing rounds follow the last training round, so they delay no target. On `hospital-holdout` 7 at 240 sites, the mean gap to the best scores of 0.4.3 is -.013 against -.017 at version 6, -.008 for both at version 9, and -.002 for both at version 18. `peak_lactate` ends .008 lower.
+
+## A site that leaves before the cycle's end
+
+If a site with half of the positives misses the last six training rounds and the finishing rounds, the bias fits the other sites, and the mean risk over all is .55 of the observed one until the site's return starts a cycle.
+One attempt kept the mean error of the absence's first round as the bias's target, while the delivered subjects stayed below the fitted ones. That gave .83. But that error is also the encoder's drift: when an ordinary site left
+after round 3, 6 or 9, the ratio ended at 1.48, .59 and .79, against .98, .97 and .86. Masked sums cannot tell the two apart, so it was not kept. The commit "Try keeping an absent site's mean error" has it.

@@ -70,7 +70,7 @@ def audit_budget(
         """Return what the trainer gives to the ledger. The update is a function of the ledger's result."""
         data = apply_policy(policy, site, settings.tasks, secret_seed=bytes(32))
         observed = []
-        data.ledger.release_sums = lambda sums: observed.append(sums) or sums
+        data.ledger.release_sums = lambda sums, cost: observed.append(sums) or sums
         admission = dataclasses.replace(data.admission, label_counts=counts, noisy_counts=counts)
         SiteTrainer(configuration, definition, dataclasses.replace(data, admission=admission)).run_round(
             model, assignment
@@ -83,7 +83,9 @@ def audit_budget(
     absent, present = (
         np.array(
             [
-                PrivacyLedger(budget, secret_seed=derive_site_seed(seed, "site")).release_sums(values)
+                PrivacyLedger(budget, secret_seed=derive_site_seed(seed, "site")).release_sums(
+                    values, budget.round_cost
+                )
                 @ direction
                 for seed in range(trial_count)
             ]

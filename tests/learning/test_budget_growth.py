@@ -29,7 +29,7 @@ def train_after_growth(directory, growth, *, seed=0):
 
     datasets = [create_rows(1800, LABELS, seed=10 * seed + index) for index in range(3)]
     with mock.patch.object(PrivacyLedger, "release_counts", release_earlier_counts):
-        policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
+        policy = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=10))
         federation = create_federation(directory, {"value": REGRESSION}, datasets, policy, seed=seed)
     for _ in range(8):
         manifest = federation.run_round()

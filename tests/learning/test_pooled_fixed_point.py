@@ -155,8 +155,7 @@ def train_under_budget(directory, datasets, *, seed=0, epsilon=8):
     federation = create_federation(
         directory, dict.fromkeys(datasets[0].labels, BINARY), datasets, policy, seed=seed
     )
-    for _ in range(policy.privacy_budget.round_count):
-        federation.run_round()
+    finish_cycle(federation)
     return federation
 
 
@@ -170,9 +169,8 @@ def test_outcomes_that_occur_together_are_calibrated_under_a_privacy_budget(tmp_
     assert ratios == pytest.approx([1] * 4, abs=0.15)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the budget ends before the finishing rounds")
 def test_strong_outcomes_are_calibrated_when_a_large_privacy_budget_ends(tmp_path):
-    """The encoder still moves in the budget's last round, and gives high risks long embeddings."""
+    """The encoder gives high risks long embeddings, whose rows have a lower weight in the head's sum."""
     labels = {"a": lambda values, generator: generator.random(len(values)) < expit(-6 + 3 * values[:, 0])}
     datasets = [create_rows(5000, labels, seed=seed) for seed in range(3)]
     for dataset in datasets:
@@ -187,8 +185,7 @@ def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_p
     datasets += [create_rows(500, {"a": define_outcome(-1.5, 0)}, seed=seed) for seed in range(1, 7)]
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=3))
     federation = create_federation(tmp_path, {"a": BINARY}, datasets, policy)
-    for _ in range(policy.privacy_budget.round_count):
-        federation.run_round()
+    finish_cycle(federation)
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
@@ -209,7 +206,6 @@ def test_tiny_sites_with_a_small_budget_do_not_add_their_whole_noise_to_a_large_
     assert max(deviations) < NOISE_SCALE
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the noise has the scale of a std of 1")
 def test_a_narrow_label_with_the_default_scaling_beats_a_constant_under_a_privacy_budget(tmp_path):
     def draw_labels(values, generator):
         return 7.4 + 0.025 * values[:, 0] + 0.05 * generator.normal(size=len(values))
@@ -221,8 +217,7 @@ def test_a_narrow_label_with_the_default_scaling_beats_a_constant_under_a_privac
     )
     for seed in range(4):
         federation = create_federation(tmp_path, {"ph": REGRESSION}, datasets, policy, seed=seed)
-        for _ in range(policy.privacy_budget.round_count):
-            federation.run_round()
+        finish_cycle(federation)
         assert compute_skill(federation, "ph", test) > 0
 
 

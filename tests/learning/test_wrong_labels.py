@@ -118,12 +118,11 @@ def test_a_site_with_a_privacy_budget_withholds_at_no_further_cost(sites, tmp_pa
     assert FAULTY_ID in federation.manifest.heads["hourly"].site_weights
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the budget is spent before the verdict")
 def test_an_inverted_regression_costs_little_if_every_site_has_a_budget(sites, tmp_path):
     policy, scores = Policy(privacy_budget=PrivacyBudget(epsilon=3)), []
     for change in ({}, {FAULTY_ID: invert_task(sites[FAULTY_ID], "days")}):
         federation = create_federation(tmp_path, sites | change, tasks={"days": TASKS["days"]}, policy=policy)
-        run_rounds(federation, policy.privacy_budget.round_count)
+        assert finish_cycle(federation) == {(site_id, "days") for site_id in change}
         scores.append(score_model(federation)[list(TASKS).index("days")])
     assert scores[1] > scores[0] - 0.02
 

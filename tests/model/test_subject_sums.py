@@ -5,7 +5,7 @@ import pytest
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training import trainer
-from mtfed.model.training.budget_release import BudgetRelease
+from mtfed.model.training.budget_release import BudgetRelease, NoisySums
 from mtfed.model.training.subject_sums import SubjectSum, sum_bounded_terms
 from mtfed.protocol.definition import Subspace
 from mtfed.tasks.statistics import NOISE_RATIO, flatten_statistics
@@ -33,10 +33,13 @@ def declare_sum(monkeypatch):
     monkeypatch.setattr(trainer, "SUM_FUNCTIONS", [compute_sums])
 
 
-def create_budget_trainer(definition, subject_count, release_sums):
+def create_budget_trainer(definition, subject_count, add_noise):
+    def release_sums(sums):
+        return NoisySums(values=add_noise(sums), noise_scale=0.1**-0.5, cost=0.1)
+
     dataset = SiteDataset.split_at(create_dataset(50), subject_count)
     budget = BudgetRelease(
-        dataset.training, subject_counts=dict.fromkeys(TASKS, 50), release_sums=release_sums, release_cost=0.1
+        dataset.training, subject_counts=dict.fromkeys(TASKS, 50), release_sums=release_sums
     )
     return create_trainer(definition, dataset, budget=budget)
 
@@ -70,7 +73,7 @@ def test_a_sum_has_the_site_s_share_of_the_noise(tmp_path, has_budget):
     values = np.array([flatten_statistics(result.tasks["level"]) for result in results])
     assert values.mean() > 1
     assert values.std() == pytest.approx(NOISE_RATIO * BOUND / 2, rel=0.1)
-    assert results[0].is_charged == has_budget
+    assert results[0].release_cost == 0.1 * has_budget
 
 
 @pytest.mark.parametrize("subspace", [None, Subspace()])

@@ -65,7 +65,7 @@ def test_a_count_below_its_standard_error_is_registered_alike_after_the_budget_i
     budget, dataset = PrivacyBudget(epsilon=0.5, round_count=1), create_dataset(30)
     ledger, policy = PrivacyLedger(budget, secret_seed=bytes(32)), Policy(privacy_budget=budget)
     expected = admit_tasks_privately(policy, dataset, ledger).registration.noisy_counts
-    ledger.release_sums(np.zeros(1))
+    ledger.release_sums(np.zeros(1), budget.round_cost)
     registration = admit_tasks_privately(policy, dataset, ledger).registration
     assert registration.noisy_counts == expected != {} == registration.label_counts
 
@@ -78,5 +78,5 @@ def test_lowering_epsilon_after_the_budget_is_spent_keeps_the_registered_count()
         admission = admit_tasks_privately(Policy(privacy_budget=budget), dataset, ledger)
         counts.append(admission.registration.noisy_counts)
         if admission.label_counts:
-            ledger.release_sums(np.zeros(1))
+            ledger.release_sums(np.zeros(1), budget.round_cost)
     assert counts[1] == counts[0] != {}

@@ -59,17 +59,19 @@ def test_a_reopened_ledger_spends_exactly_the_budget(tmp_path):
     path = tmp_path / "ledger"
     counts = create_ledger(path).release_counts({"sepsis": 100})
     assert counts["sepsis"] != 100 and create_ledger(path).release_counts({"sepsis": 101}) == counts
-    first, second = (create_ledger(path).release_sums(np.zeros(3)) for _ in range(2))
+    first, second = (create_ledger(path).release_sums(np.zeros(3), BUDGET.round_cost) for _ in range(2))
     assert (first != second).all()
     with pytest.raises(BudgetSpentError):
-        create_ledger(path).release_sums(np.zeros(3))
+        create_ledger(path).release_sums(np.zeros(3), BUDGET.round_cost)
     status = create_ledger(path).get_status()
     assert status.remaining_round_count == 0 and 7.999 < status.spent_epsilon <= 8
     assert 0 < create_ledger(path, PrivacyBudget(epsilon=12)).count_remaining_rounds() < 10
 
 
 def test_a_rolled_back_ledger_does_not_repeat_its_noise_for_other_values():
-    first, second = (create_ledger(None).release_sums(np.full(1000, value)) for value in (0.0, 1e-9))
+    first, second = (
+        create_ledger(None).release_sums(np.full(1000, value), BUDGET.round_cost) for value in (0.0, 1e-9)
+    )
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.1
 
 
@@ -80,7 +82,7 @@ def test_nothing_is_released_without_a_durable_record(tmp_path):
     ledger = create_ledger(tmp_path / "blocked" / "ledger")
     (tmp_path / "blocked").touch()
     with pytest.raises(StorageError):
-        ledger.release_sums(np.zeros(3))
+        ledger.release_sums(np.zeros(3), BUDGET.round_cost)
 
 
 async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation):

@@ -4,7 +4,7 @@ The sites decide for themselves, in `mtfed.site.rounds.label_check`. See journal
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +25,8 @@ from mtfed.tasks.votes import (
 )
 
 _VOTING_AGES = (2, 4, 6, 10)
-"""The rounds of a cycle that vote on a changing head. Later, the model has memorized wrong labels too."""
+"""The rounds of a cycle that vote on a changing head. Later, the model has memorized wrong labels too.
+Privacy budgets prevent that, and make the evidence grow slowly, so with only those every round votes."""
 _FIRST_LATE_AGE = 3
 """If a plan sees a withholding before this round of a cycle, the labels have entered at most one update,
 which has no measurable effect."""
@@ -57,23 +58,25 @@ class LabelVoting:
             selected[site_id] = {task: counts[task] for task in counts if task not in removed_tasks} or counts
         return selected
 
-    def add_checks(self, directive: Directive, base: Manifest) -> Directive:
+    def add_checks(self, directive: Directive, base: Manifest, exact_tasks: Collection[str]) -> Directive:
         """Return `directive` with a check of each task that has enough sites, and with its votes' field."""
         cycle, checks, extra_fields = directive.cycle, {}, dict(directive.extra_fields)
         age = base.version - cycle.base_version
         for task in sorted(task for task, count in self._site_counts.items() if count >= MINIMUM_VOTE_COUNT):
             head_version = base.heads[task].changed_version if task in base.heads else 0
             reference = None if task in self._overruled_tasks else directive.state.label_references.get(task)
+            is_voting_age = cycle.has_ended or age in _VOTING_AGES or task not in exact_tasks
             is_due = (
-                reference is None
-                or age == 0
-                or (reference.head_version != head_version and (cycle.has_ended or age in _VOTING_AGES))
+                reference is None or age == 0 or (reference.head_version != head_version and is_voting_age)
             )
+            head = directive.state.get_served_record(task).head
             checks[task] = LabelCheck(
                 head_version=head_version,
                 collects_votes=is_due,
                 reference=reference,
                 is_overruled=task in self._overruled_tasks,
+                label_threshold=head.label_mean or 0.0,
+                output_threshold=head.output_mean,
             )
             if is_due:
                 extra_fields[task] = extra_fields.get(task, {}) | {VOTE_FIELD: VOTE_LENGTH}

@@ -161,11 +161,18 @@ def plan_round(
         base=base,
         label_counts=label_counts,
         capped_counts=capped_counts,
+        exact_tasks={
+            task
+            for site_id, counts in capped_counts.items()
+            if policies[site_id].noise_scope != "budget"
+            for task in counts
+        },
         retraining_count=retraining_count,
         forgetting_count=forgetting_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
     )
-    directive, code = voting.add_checks(learner.plan_training(base_state, context), base), None
+    directive = voting.add_checks(learner.plan_training(base_state, context), base, context.exact_tasks)
+    code = None
     if directive.trains_encoder:
         measured_rms = directive.state.expected_rms if settings.training == base.settings.training else ()
         code = plan_code(

@@ -94,6 +94,10 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
     plan, directive = sealed.plan, get_directive(sealed.plan)
     shares, site_ids = normalize_weights(sealed.member_counts[task]), sealed.task_sites[task]
     delivered_share = math.fsum(shares[site_id] for site_id in site_ids)
+    noisy_counts = {site_id: plan.noisy_counts.get(site_id, {}).get(task, 0) for site_id in site_ids}
+    exact_count = sum(
+        sealed.member_counts[task][site_id] for site_id in site_ids if not noisy_counts[site_id]
+    )
     state = advance_finishing(
         _get_finishing(plan, task),
         sealed.sums.tasks[task],
@@ -102,6 +106,7 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
         event_count=directive.event_counts[task],
         task_weight=directive.task_weights[task],
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
+        subject_counts=(exact_count, sum(noisy_counts.values())),
         weight=(delivered_share * delivered_share) * (delivered_share * delivered_share),
     )
     if state.round_count == ROUND_COUNT:

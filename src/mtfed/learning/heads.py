@@ -75,6 +75,8 @@ _CLIPPED_NOISE_RATIO = 2.0
 """The target of a task's `clipped_sum`, relative to its noise."""
 _BUDGET_NOISE_FRACTION = 0.3
 """The part of the budgets' noise that counts in that target. All of it would clip a fifth of a risk."""
+_BUDGET_PRIOR_WEIGHT = 0.3
+"""The damping of a budget's noise regularizes a head too."""
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
 _MAXIMUM_UNIT_FACTOR = 8.0
 """At this factor, a regression's bound is about that of the standardized labels themselves."""
@@ -247,9 +249,21 @@ def _update_head(
     if task not in parent.heads:
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     head: Vector | Doubles = get_head(layout, parent, task)
-    prior = create_prior(layout, plan, parent, task)
+    prior = create_prior(layout, plan, parent, task).scale_precision(
+        _compute_prior_weight(plan, task, subject_count / delivered_fraction)
+    )
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
     squared_error = max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR)
+    if task in plan.budget_only_tasks and not state.warmup_round_count:  # A late round is cheap and noisy.
+        previous = get_state(plan).squared_errors.get(task, squared_error)
+        squared_error = previous + compute_head_rate(settings, get_directive(plan).rate) * (
+            squared_error - previous
+        )
+    if state.label_deviation:  # The sum's noise can be far above a narrow label's variance.
+        label_variance = max(state.label_deviation * state.label_deviation, _MINIMUM_SQUARED_ERROR)
+        squared_error = min(squared_error, label_variance)
+        if state.warmup_round_count:
+            split_head(training_head).bias[0] = state.label_mean
     if state.warmup_round_count:
         state = replace(state, label_variance=min(state.label_variance or math.inf, squared_error))
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
@@ -299,6 +313,14 @@ def _update_head(
     )
 
 
+def _compute_prior_weight(plan: RoundPlan, task: str, weight_sum: float) -> float:
+    """Under privacy budgets, a subject's weight falls with the round's cost, and so does the prior's."""
+    if task not in plan.budget_only_tasks:
+        return 1.0
+    subject_count = sum(plan.noisy_counts.get(site_id, {}).get(task, 0) for site_id in plan.members)
+    return _BUDGET_PRIOR_WEIGHT * min(weight_sum / subject_count, 1)
+
+
 def _compute_step(
     plan: RoundPlan,
     task: str,
@@ -334,7 +356,8 @@ def _compute_step(
     hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
     hessian = clip_eigenvalues(hessian)
 
-    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit
+    label_unit = state.get_task(task).label_unit
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit / label_unit
     damped = (
         hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
     )
@@ -343,7 +366,9 @@ def _compute_step(
     remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
     step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
 
-    step = _limit_step(step, weights, create_task_type(plan.settings.tasks[task]).maximum_step_norm)
+    step = _limit_step(
+        step, weights, label_unit * create_task_type(plan.settings.tasks[task]).maximum_step_norm
+    )
 
     probed_weights = multiply_arrays(probes, weights)
     output_variance = max(
@@ -361,7 +386,8 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     settings = plan.settings.tasks[task]
     error, noise_variance = _estimate_bias_error(plan, task, terms)
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
-    drift_variance = create_task_type(settings).bias_drift_variance + max(
+    label_unit = get_state(plan).get_task(task).label_unit
+    drift_variance = label_unit * label_unit * create_task_type(settings).bias_drift_variance + max(
         error * error - 16 * noise_variance, 0
     )
     rate = compute_head_rate(settings, get_directive(plan).rate)

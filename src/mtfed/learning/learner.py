@@ -35,6 +35,8 @@ class PlanningContext:
     """The registered counts."""
     capped_counts: LabelCounts
     """The members' counts under the cap."""
+    exact_tasks: Collection[str]
+    """Those that have a member without a privacy budget."""
     retraining_count: int
     forgetting_count: int
     can_train_encoder: bool

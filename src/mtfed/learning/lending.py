@@ -7,7 +7,7 @@ itself.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -42,6 +42,9 @@ class Prior:
     mean: Doubles
     variance: float
     factors: Doubles
+
+    def scale_precision(self, factor: float) -> "Prior":
+        return replace(self, variance=self.variance / factor, factors=self.factors / math.sqrt(factor))
 
     def apply_precision(self, values: Doubles) -> Doubles:
         """Multiply by the inverse of the covariance, using the Woodbury identity."""
@@ -95,7 +98,8 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
     is_continuous = create_task_type(tasks[task]).is_continuous
-    dispersion = state.squared_errors.get(task, 1) if is_continuous else 1
+    label_unit = state.get_task(task).label_unit
+    dispersion = state.squared_errors.get(task, 1) / label_unit / label_unit if is_continuous else 1
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     # A subject's rows are correlated. For an outcome, the widened unit shows by how much.
     design_effect = max(

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from mtfed.learning.affinity import plan_affinity
+from mtfed.learning.budget_shares import compute_budget_share
 from mtfed.learning.challenger import (
     QUORUM_TIMEOUT_ROUND_COUNT,
     ComparisonPhase,
@@ -61,7 +62,8 @@ class CycleLearner:
             cycle_version=cycle.base_version,
             checks_revisions=cycle.has_ended,
         )
-        return self._get_phase(cycle.phase).direct_site(plan, directive)
+        directive = self._get_phase(cycle.phase).direct_site(plan, directive)
+        return replace(directive, budget_share=compute_budget_share(plan, directive))
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         assert state.cycle is not None

@@ -30,6 +30,7 @@ MINIMUM_HEAD_RATE = 0.05
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _HALF_RATE_AGE_RANGE = (6, 12.5)
 """A cycle lasts 14 to 29 rounds. The heads need the former to converge and to average their noise."""
+_LONGEST_CYCLE = 64
 _DECAY_GAIN = 13
 """At the full rate and a data factor of 1, a round's decay is this multiple of `weight_decay`."""
 _WHITENING_DAMPING = 0.3
@@ -98,6 +99,13 @@ def list_lagging_tasks(cycle: Cycle) -> set[str]:
 
 def is_training_complete(cycle: Cycle, base_version: int, event_count: float) -> bool:
     return _compute_annealing(base_version + 1 - cycle.base_version, event_count) < FINAL_ANNEALING
+
+
+def list_remaining_annealings(cycle: Cycle, base_version: int, event_count: float) -> list[float]:
+    """Return the fraction of the peak rate in each training round from the one on `base_version`."""
+    first_age = base_version + 1 - cycle.base_version
+    annealings = (_compute_annealing(first_age + index, event_count) for index in range(_LONGEST_CYCLE))
+    return [annealing for annealing in annealings if annealing >= FINAL_ANNEALING]
 
 
 def compute_annealed_peak(cycle: Cycle, base_version: int, event_count: float) -> float:

@@ -70,6 +70,10 @@ _FOLD_VARIANCE_FACTOR = 1.5
 """The folds predict each other, so their errors are correlated."""
 _WEIGHTED_VARIANCE_RATIO = 0.8
 """Of a gradient's variance to its curvature, under the rows' weights."""
+_FITTED_DIRECTION_COUNT = 16
+_FITTED_ERROR_RATIO = 0.2
+"""Under a privacy budget, a head fits the sampling error in about this many directions. That error's variance
+over the noise's is there this fraction of what it is in the finishing sums."""
 _GRID_SIZE = 48
 _SCALE_RANGE = (1e-4, 1e3)
 _MAXIMUM_VALUE = 1e12
@@ -86,7 +90,10 @@ def start_finishing(
     has_path: bool,
 ) -> FinishingState:
     """Return the state with half of the head's scale, and with units from its training rounds."""
-    mean, deviation = head.output_mean, math.sqrt(head.output_variance + 0.01)
+    mean, deviation = (
+        head.output_mean,
+        math.sqrt(head.output_variance + 0.01 * head.label_unit * head.label_unit),
+    )
     curvature = task_type.estimate_curvature(max(squared_error, head.label_variance))
     error_scale = math.sqrt(squared_error + curvature * curvature * head.output_variance)
     state = FinishingState(
@@ -178,11 +185,13 @@ def advance_finishing(
     event_count: float,
     task_weight: float,
     noise_ratio: float,
+    subject_counts: tuple[int, int],
     weight: float,
 ) -> FinishingState:
     """Return the state after a round, which has `weight` in the running means.
 
-    Each sum's noise has a standard deviation of `noise_ratio` times its bound.
+    Each sum's noise has a standard deviation of `noise_ratio` times its bound. `subject_counts` has the
+    round's subjects without and with a privacy budget.
     """
     values, weight_sum = _measure_round(state, sums, noise_ratio).values, weight
     if state.round_count >= _TRANSIENT_ROUND_COUNT:
@@ -205,12 +214,15 @@ def advance_finishing(
     factor = factorize_matrix(matrix / matrix[0, 0], _SCALE_RANGE[0])
     basis = invert_matrix(factor)
     noise_scale = noise_ratio * GRADIENT_BOUND * state.error_limit * math.sqrt(gain)
+    variance_factor = _WEIGHTED_VARIANCE_RATIO * _estimate_variance_factor(
+        count, *subject_counts, subject_variance=dispersion * mean_curvature / noise_scale / noise_scale
+    )
     scales, fold_scale, evidence = _estimate_scales(
         measurement,
         factor,
         has_path=state.path_limit > 0,
         held_out_fraction=held_out_fraction,
-        dispersion=_WEIGHTED_VARIANCE_RATIO * dispersion,
+        dispersion=variance_factor * dispersion,
         noise_variance=noise_scale * noise_scale,
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
         task_weight=task_weight,
@@ -245,6 +257,22 @@ def advance_finishing(
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
     return _set_limits(state, task_type, head, event_count)
+
+
+def _estimate_variance_factor(
+    weight_sum: float, exact_count: int, budget_count: int, *, subject_variance: float
+) -> float:
+    """Return the factor on the sampling variance of `weight_sum` exact subjects.
+
+    A subject under a privacy budget has a low weight, which lowers that variance. But the head has trained on
+    it, and has fitted as much of its sampling error as the noise lets through, which counts as more variance.
+    `subject_variance` is that of one exact subject, over that of the noise.
+    """
+    budget_weight_sum = min(max(weight_sum - exact_count, 1), budget_count)
+    squared_sum = budget_weight_sum * budget_weight_sum / max(budget_count, 1)
+    odds = _FITTED_ERROR_RATIO * squared_sum * subject_variance
+    squared_sum *= 1 + _FITTED_DIRECTION_COUNT * odds / (1 + odds)
+    return (exact_count + squared_sum) / (exact_count + budget_weight_sum)
 
 
 def _estimate_scales(

@@ -1,5 +1,6 @@
 """The rounds of a cycle that train the encoder and the heads."""
 
+import dataclasses
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -8,8 +9,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import amend_step, derive_sign_seed, encode_step
+from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
-from mtfed.learning.counts import list_subject_counts
+from mtfed.learning.counts import compute_noise_ratio, list_subject_counts
 from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head
@@ -36,6 +38,7 @@ from mtfed.learning.weights import (
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
 
 OptimizerFactory = Callable[[RoundPlan], Sequence[Transform]]
 
@@ -55,8 +58,9 @@ class TrainingPhase:
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
+        directive = plan_paths(directive, settings.tasks, code_count=len(context.definition.features))
         return replace(
-            plan_paths(directive, context.settings.tasks, code_count=len(context.definition.features)),
+            _request_label_scales(directive, context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
                 context.capped_totals, directive.event_counts, state, noise_strength
@@ -92,6 +96,7 @@ class TrainingPhase:
         fresh_heads = update_heads(
             sealed.definition.layout, plan, sealed.parent, sums.outputs, step_fractions
         )
+        fresh_heads = {task: _record_label_scale(sealed, task, head) for task, head in fresh_heads.items()}
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
         state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
         step = Step(
@@ -156,8 +161,27 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
     return Directive(state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0)
 
 
+def _request_label_scales(directive: Directive, context: PlanningContext) -> Directive:
+    """Sites without a privacy budget find the scale of a new task's labels in their local steps."""
+    fields = {
+        task: directive.extra_fields.get(task, {}) | {label_scale.FIELD_NAME: label_scale.TERM_COUNT}
+        for task, settings in context.settings.tasks.items()
+        if create_task_type(settings).is_continuous and (settings.mean, settings.std) == (0, 1)
+        if task not in context.exact_tasks and not directive.state.has_head(task)
+    }
+    return replace(directive, extra_fields=directive.extra_fields | fields)
+
+
 def _has_stale_head(base: Manifest, state: LearnerState) -> bool:
     return any(has_trained_head(base, state, task) for task in base.stale_tasks)
+
+
+def _record_label_scale(sealed: SealedRound, task: str, head: FreshHead) -> FreshHead:
+    if label_scale.FIELD_NAME not in get_directive(sealed.plan).extra_fields.get(task, {}):
+        return head
+    noise_scale = label_scale.TERM_BOUND * compute_noise_ratio(sealed.plan, task, sealed.task_sites[task])
+    sums = sealed.sums.tasks[task][label_scale.FIELD_NAME]
+    return dataclasses.replace(head, state=label_scale.record_label_scale(head.state, sums, noise_scale))
 
 
 def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:

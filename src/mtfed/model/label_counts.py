@@ -100,12 +100,11 @@ def count_tables(
         rows = by_subject[~np.isnan(dataset.labels[task][by_subject])]
         subjects, starts, counts = np.unique(dataset.subject_ids[rows], return_index=True, return_counts=True)
         rows = rows[starts + (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)]
-        is_high = dataset.labels[task][rows] > (task_type.settings.mean if task_type.is_continuous else 0.5)
-        reference = checks[task].reference
+        check, settings = checks[task], task_type.settings
+        threshold = settings.mean + settings.std * check.label_threshold if task_type.is_continuous else 0.5
         outputs = _score_separately(encoder, model, task, dataset, rows)
-        table[:] = np.bincount(
-            2 * is_high + (outputs > ((reference and reference.log_odds) or 0)), minlength=4
-        )
+        cells = 2 * (dataset.labels[task][rows] > threshold) + (outputs > check.output_threshold)
+        table[:] = np.bincount(cells, minlength=4)
     return tables
 
 

@@ -23,3 +23,7 @@ class LabelCheck(Struct, frozen=True, kw_only=True):
     reference: LabelReference | None
     is_overruled: bool = False
     """Whether half of the task's sites withhold it. Without a `reference`, only this ends a withholding."""
+    label_threshold: Finite = 0.0
+    output_threshold: Finite = 0.0
+    """Above these, a regression's target and a head's output are high at a site with a privacy budget, which
+    cannot use its own medians."""

@@ -16,6 +16,8 @@ ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
 """By task and field: the lengths of the vectors that a round adds to the task's statistics."""
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
 
+_NARROW_LABEL_FACTOR = 1.4
+
 
 class TaskSettings(Struct, frozen=True, kw_only=True):
     type: Literal["binary", "regression"]
@@ -101,6 +103,14 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
     """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
+    label_mean: Finite | UnsetType = UNSET
+    label_deviation: Positive | UnsetType = UNSET
+    """Those of a regression's targets, if `mtfed.learning.label_scale` has measured them."""
+
+    @property
+    def label_unit(self) -> float:
+        """The factor on each constant that assumes targets with a deviation of about 1."""
+        return min(_NARROW_LABEL_FACTOR * (self.label_deviation or 1), 1.0)
 
     def select_output(self, index: int, output_count: int) -> "TaskState":
         """Return the state of one output. Each of `steps` has the directions of all outputs in turn."""
@@ -120,6 +130,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The number of sites among which each of those tasks' noise is divided."""
     budget_only_tasks: tuple[Name, ...] = ()
     """See `RoundPlan`."""
+    budget_share: Fraction = 1.0
+    """The round's share of what remains of a privacy budget that is to last until the cycle's end."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
     capped_counts: dict[Name, PositiveCount] = {}

@@ -1,5 +1,6 @@
 """The contents of scenario.toml."""
 
+import math
 import random
 from collections.abc import Sequence
 from pathlib import Path
@@ -76,7 +77,7 @@ class Scenario(Struct, frozen=True, kw_only=True):
             raise ValueError("set both `federation` and [data], or neither for the synthetic cohort")
         if sum(site_class.fraction or 0 for site_class in self.sites) > 1 + 1e-9:
             raise ValueError("the fractions of the site classes add up to more than 1")
-        if (budget := self.policy.privacy_budget) and budget.round_count < self.round_count:
+        if (budget := self.policy.privacy_budget) and (budget.round_count or math.inf) < self.round_count:
             raise ValueError(f"round_count exceeds the {budget.round_count} of [policy.privacy_budget]")
         for fault in self.faults:
             if (fault.round or 0) > self.round_count:

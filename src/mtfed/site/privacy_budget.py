@@ -9,7 +9,7 @@ import functools
 import math
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Struct
 
@@ -17,6 +17,10 @@ COUNT_COST_FRACTION = 0.075
 """The share of the budget that one release of the subject counts costs."""
 DETECTOR_COST_FRACTION = 1 / 3
 """The part of that share that pays for the `GrowthDetector` of those counts."""
+MINIMUM_ROUND_COUNT = 10
+"""A budget without a `round_count` pays for at least this many updates, whatever the coordinator asks."""
+_LOWEST_COST_FRACTION = 0.1
+"""Of `round_cost`. A small remainder is not spread over a whole cycle, whose model would be mostly noise."""
 
 
 class PrivacyBudget(Struct, frozen=True, kw_only=True):
@@ -24,8 +28,8 @@ class PrivacyBudget(Struct, frozen=True, kw_only=True):
 
     epsilon: Annotated[float, Meta(ge=0.1, le=50)]
     delta: Annotated[float, Meta(ge=1e-12, le=1e-3)] = 1e-6
-    round_count: Annotated[int, Meta(ge=1, le=100_000)] = 10
-    """The number of updates that share the budget."""
+    round_count: Annotated[int, Meta(ge=1, le=100_000)] | UnsetType = UNSET
+    """The number of updates that share the budget equally. If unset, the rounds of one cycle share it."""
 
     @property
     def total_cost(self) -> float:
@@ -37,7 +41,19 @@ class PrivacyBudget(Struct, frozen=True, kw_only=True):
 
     @property
     def round_cost(self) -> float:
-        return (self.total_cost - self.count_cost) / self.round_count * (1 - 1e-9)  # Allows for rounding.
+        """The highest cost of an update."""
+        round_count = self.round_count or MINIMUM_ROUND_COUNT
+        return (self.total_cost - self.count_cost) / round_count * (1 - 1e-9)  # Allows for rounding.
+
+    @property
+    def lowest_round_cost(self) -> float:
+        return self.round_cost * (1 if self.round_count else _LOWEST_COST_FRACTION)
+
+    def has_equal_costs(self, other: "PrivacyBudget | None") -> bool:
+        return other is not None and (self.total_cost, self.round_cost) == (
+            other.total_cost,
+            other.round_cost,
+        )
 
 
 def compute_epsilon(cost: float, delta: float) -> float:

@@ -170,10 +170,24 @@ class PrivacyLedger:
         self._file.read_record()
 
     def count_remaining_rounds(self) -> int:
+        """Return the number of updates that the site can still send at least."""
+        remaining_cost = 0 if self._file.record.is_incomplete else self._compute_remaining_cost()
+        if remaining_cost < self.budget.lowest_round_cost:
+            return 0
+        return max(int(remaining_cost / self.budget.round_cost), 1)
+
+    def compute_round_cost(self, budget_share: float) -> float:
+        """Return the cost of a round that asks for `TrainingDirective.budget_share` of the remainder.
+
+        The remainder excludes one update, so that the site is still a member after the cycle's last round.
+        """
+        cost = budget_share * (self._compute_remaining_cost() - self.budget.lowest_round_cost) * (1 - 1e-6)
+        return min(max(cost, self.budget.lowest_round_cost), self.budget.round_cost)
+
+    def _compute_remaining_cost(self) -> float:
         record, budget = self._file.record, self.budget
-        remaining_cost = budget.total_cost - record.spent_cost
-        remaining_cost -= budget.count_cost * (record.counted_budget != budget)
-        return 0 if record.is_incomplete else max(int(remaining_cost / budget.round_cost), 0)
+        count_cost = 0 if budget.has_equal_costs(record.counted_budget) else budget.count_cost
+        return budget.total_cost - record.spent_cost - count_cost
 
     def get_status(self) -> BudgetStatus:
         return BudgetStatus(
@@ -198,7 +212,7 @@ class PrivacyLedger:
         """Return the counts with noise. Only a new task, a new budget or a detected growth is charged."""
         with self._update_record():
             record = self._file.record
-            known = record.subject_counts if record.counted_budget == self.budget else {}
+            known = record.subject_counts if self.budget.has_equal_costs(record.counted_budget) else {}
             is_expired = record.growth_detector is None and self._can_afford_recount()
             if tasks := sorted(task for task in subject_counts if is_expired or task not in known):
                 scale = math.sqrt(len(tasks) / (1 - DETECTOR_COST_FRACTION))
@@ -253,10 +267,10 @@ class PrivacyLedger:
     def _get_paid_count_cost(self) -> float:
         return (self._file.record.counted_budget or self.budget).count_cost
 
-    def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Charge one round, and add noise to `sums`, to which a subject adds a norm of at most 1."""
+    def release_sums(self, sums: NDArray[np.float64], cost: float) -> NDArray[np.float64]:
+        """Charge `cost`, and add noise to `sums`, to which a subject adds a norm of at most 1."""
         with self._update_record():
-            return self._add_noise(sums, self.budget.round_cost)
+            return self._add_noise(sums, cost)
 
     @contextlib.contextmanager
     def _update_record(self) -> Iterator[None]:

@@ -39,24 +39,23 @@ class Estimate(NamedTuple):
 class NoisyCounts:
     values: Doubles
     noise_variance: float
-    release_count: int = 1
-    """The values and the variance are sums over this many releases on the same subjects."""
 
     def estimate_contrast(self, signs: tuple[int, ...]) -> Estimate:
         """Return the posterior of the signed sum of the counts' logarithms, under Poisson sampling."""
         generator = np.random.default_rng(0)
         noise = generator.normal(0, math.sqrt(self.noise_variance), (_DRAW_COUNT, len(signs)))
-        counts = np.maximum(self.values.ravel() + noise, 0) / self.release_count
+        counts = np.maximum(self.values.ravel() + noise, 0)
         draws = np.log(generator.gamma(counts + 1)) @ signs
         lower, value, upper = np.quantile(draws, [_TAIL_PROBABILITY, 0.5, 1 - _TAIL_PROBABILITY]).tolist()
         return Estimate(value, lower, upper, float(draws.std()))
 
 
-def _add_counts(first: NoisyCounts | None, second: NoisyCounts | None) -> NoisyCounts | None:
+def _average_counts(first: NoisyCounts | None, second: NoisyCounts | None) -> NoisyCounts | None:
+    """Return the precision-weighted mean of two releases on the same subjects."""
     if first is None or second is None:
         return first or second
-    variance = first.noise_variance + second.noise_variance
-    return NoisyCounts(first.values + second.values, variance, first.release_count + second.release_count)
+    weight = first.noise_variance / (first.noise_variance + second.noise_variance)
+    return NoisyCounts(first.values + weight * (second.values - first.values), weight * second.noise_variance)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,8 +75,8 @@ class LabelEvidence:
 
     def add_release(self, other: "LabelEvidence") -> "LabelEvidence":
         return LabelEvidence(
-            class_counts=_add_counts(self.class_counts, other.class_counts),
-            table=_add_counts(self.table, other.table),
+            class_counts=_average_counts(self.class_counts, other.class_counts),
+            table=_average_counts(self.table, other.table),
         )
 
     def encode_votes(self) -> Doubles:

@@ -55,8 +55,8 @@ class TrainingResult:
     largest_noise_rms: float = math.inf
     """The same for their noise."""
     is_scaled_down: bool = False
-    is_charged: bool = False
-    """Whether it derives from a release under a privacy budget, whose cost the upload must claim."""
+    release_cost: float = 0.0
+    """The cost of the release under a privacy budget from which it derives. The upload must claim it."""
 
 
 def create_untrained_result(tasks: Mapping[str, TaskStatistics]) -> TrainingResult:

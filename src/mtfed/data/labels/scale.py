@@ -26,8 +26,6 @@ _CASE_MIX_RATIO = 3.0
 _OTHER_UNIT_RATIO = 4.5
 """Between the ratio that a case mix reaches and that of days to weeks."""
 _STANDARD_ERROR_LIMIT = 3.0
-_MINIMUM_BUDGET_STD = 0.4
-"""With 1,200 subjects at an epsilon of 3, labels with 0.3 can end below a constant, and with 0.5 do not."""
 
 
 def compute_label_limit(magnitudes: NDArray[np.floating], task: TaskSettings) -> float:
@@ -71,21 +69,6 @@ def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) ->
         and (message := _describe_mismatch(dataset, name, tasks[name]))
     }
     return messages | find_conflicting_units(dataset.label_units, tasks)
-
-
-def find_narrow_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
-    """Return a message for each task whose default `std` gives it too much of a privacy budget's noise."""
-    messages = {}
-    for name in filter(tasks.__contains__, dataset.labels):
-        values = dataset.labels[name][~np.isnan(dataset.labels[name])].astype(np.float64)
-        is_unscaled = create_task_type(tasks[name]).is_continuous and tasks[name].std == 1
-        if is_unscaled and len(values) > 1 and values.std() < _MINIMUM_BUDGET_STD:
-            messages[name] = (
-                f"its labels have the standard deviation {values.std():.2g}, but the task has std = 1. Under "
-                "a privacy budget it can end worse than a constant; ask the administrator for a task with "
-                "their mean and std"
-            )
-    return messages
 
 
 def find_conflicting_units(units: Mapping[str, str], tasks: Mapping[str, TaskSettings]) -> dict[str, str]:

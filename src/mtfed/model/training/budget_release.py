@@ -6,6 +6,7 @@ the subject counts, which were released earlier.
 
 import dataclasses
 import math
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -28,7 +29,7 @@ from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.subject_rows import draw_subject_rows, embed_subject_rows, iterate_blocks
-from mtfed.model.training.subject_sums import SubjectSum, store_sum
+from mtfed.model.training.subject_sums import SubjectSum, store_sum, sum_group
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
 from mtfed.tasks.statistics import (
@@ -39,8 +40,18 @@ from mtfed.updates.encoding import TrainingResult, create_untrained_result
 _HEAD_COST_FRACTION = 0.6
 _SUBJECT_SUM_COST_FRACTION = 0.15
 """The share of a training round's cost that its `SubjectSum`s get together, if it has any."""
+_FIRST_SUM_COST_FRACTION = 0.7
+"""The same before any head exists, when the gradients set only the biases."""
 _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class NoisySums:
+    values: Doubles
+    noise_scale: float
+    cost: float
+    """What the ledger has charged for the whole release."""
 
 
 @dataclass(frozen=True)
@@ -49,56 +60,60 @@ class _Release:
     """See `_encode_query`."""
     round_number: int
     """The last round whose update was made from it."""
-    noisy_sums: Doubles
+    noisy_sums: NoisySums
 
 
 class BudgetRelease:
-    """`release_sums` adds noise of variance `1 / release_cost`. `subject_counts` must be free to publish."""
+    """`release_sums` charges the budget and adds the noise. `subject_counts` must be free to publish."""
 
     def __init__(
         self,
         dataset: Dataset,
         *,
         subject_counts: Mapping[str, float],
-        release_sums: Callable[[Doubles], Doubles],
-        release_cost: float,
+        release_sums: Callable[[Doubles], NoisySums],
     ) -> None:
         self._subject_counts = subject_counts
-        self._current_counts = CurrentCounts(dataset, subject_counts, release_cost)
+        self._current_counts = CurrentCounts(dataset, subject_counts)
         self._release_sums = release_sums
-        self._noise_scale = 1 / math.sqrt(release_cost)
         self._last_release: _Release | None = None
 
     def release_round(self, context: RoundContext, sums: Sequence[SubjectSum]) -> TrainingResult:
         """Spend one round of the budget, unless the round releases nothing or repeats an unread one."""
-        subspace, paid_sums = context.inputs.subspace, [item for item in sums if item.spends_budget]
+        subspace, groups = context.inputs.subspace, defaultdict[tuple[str, str], list[SubjectSum]](list)
         for item in sums:
-            if not item.spends_budget:
+            if item.spends_budget:
+                groups[item.task, item.group or item.field].append(item)
+            else:
                 store_sum(context, item, np.zeros(item.terms.shape[1]))
+        paid_sums = [item for items in groups.values() for item in items]
         if subspace is None and not paid_sums:
             return create_untrained_result(context.statistics)
-        sum_fraction = 1.0 if subspace is None else _SUBJECT_SUM_COST_FRACTION * bool(paid_sums)
-        cost_fraction = sum_fraction * (1 - COUNT_FRACTION)
-        factors = [math.sqrt(cost_fraction / len(paid_sums)) / item.bound for item in paid_sums]
-        parts = [factor * item.sum_terms() for factor, item in zip(factors, paid_sums, strict=True)]
+        sum_fraction = _SUBJECT_SUM_COST_FRACTION if context.inputs.base.heads else _FIRST_SUM_COST_FRACTION
+        sum_fraction = 1.0 if subspace is None else sum_fraction * bool(paid_sums)
+        factor = math.sqrt(sum_fraction * (1 - COUNT_FRACTION) / max(len(groups), 1))
+        parts = [factor * sum_group(items) for items in groups.values()]
         gradients = None if subspace is None else _Gradients(context, subspace, math.sqrt(1 - sum_fraction))
-        noisy_sums = self._release_once(context, parts, gradients)
+        released = self._release_once(context, parts, gradients)
 
         # From here on, no data is read.
         *noisy_parts, noisy_gradients = np.split(
-            noisy_sums, np.cumsum([len(part) for part in parts], dtype=np.intp)
+            released.values, np.cumsum([item.terms.shape[1] for item in paid_sums], dtype=np.intp)
         )
-        for item, factor, values in zip(paid_sums, factors, noisy_parts, strict=True):
-            store_sum(context, item, values / factor, noise_scale=self._noise_scale / factor)
+        for item, values in zip(paid_sums, noisy_parts, strict=True):
+            unit = item.bound / factor
+            store_sum(context, item, unit * values, noise_scale=unit * released.noise_scale)
         if gradients is None:
-            return dataclasses.replace(create_untrained_result(context.statistics), is_charged=True)
-        return gradients.create_result(
-            noisy_gradients, self._noise_scale, self._current_counts, self._subject_counts
-        )
+            result = create_untrained_result(context.statistics)
+        else:
+            result = gradients.create_result(
+                noisy_gradients, released.noise_scale, self._current_counts, self._subject_counts
+            )
+        return dataclasses.replace(result, release_cost=released.cost)
 
     def _release_once(
         self, context: RoundContext, parts: Sequence[Doubles], gradients: "_Gradients | None"
-    ) -> Doubles:
+    ) -> NoisySums:
         """Return the noisy sums, which are those of the last round if it was unread and had the same query.
 
         Those are paid for, whatever the coordinator claims. See journal/budget-of-refused-rounds.md.
@@ -113,8 +128,9 @@ class BudgetRelease:
         else:
             counts = self._current_counts.compute_sums(names)
             noisy_sums = self._release_sums(np.concatenate([*parts, gradients.sum_subjects(), counts]))
-            self._current_counts.add_release(names, noisy_sums[-len(names) :])
-            noisy_sums = noisy_sums[: -len(names)]
+            values, noisy_counts = np.split(noisy_sums.values, [-len(names)])
+            self._current_counts.add_release(names, noisy_counts, noisy_sums.noise_scale)
+            noisy_sums = dataclasses.replace(noisy_sums, values=values)
         self._last_release = _Release(query, inputs.round_number, noisy_sums)
         return noisy_sums
 
@@ -130,6 +146,7 @@ class _Gradients:
             task_losses=[create_task_loss(directive.tasks[name]) for name in names],
             heads=torch.from_numpy(stack_heads(context.encoder.layout, context.inputs.base, names)),
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
+            label_units=[directive.get_task_state(name).label_unit for name in names],
         )
         has_gradient = (split_head(self._public.heads).weights.T * loss_weights).any()
         self._trains_encoder = bool(directive.training.step_count and has_gradient)
@@ -181,7 +198,6 @@ class _Gradients:
             tasks=context.statistics,
             coefficients=_create_coefficients(context, self._subspace, noisy_encoder * self._trains_encoder),
             step_scales=encoder.get_step_scales(self._subspace),
-            is_charged=True,
         )
 
 
@@ -241,6 +257,7 @@ def _encode_query(inputs: LocalRound) -> bytes:
         budget_only_tasks=(),
         encoder_noise_variances={},
         capped_counts={},
+        budget_share=1.0,
         is_last_round_unread=False,
     )
     return encode([inputs.base_model_hash, inputs.subspace is None, list(directive.loss_weights), directive])

@@ -1,6 +1,5 @@
 """The encoder's gradient sum, to which one subject adds a bounded norm, whatever the model and the data."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -25,13 +24,13 @@ class PublicHeads:
     heads: Tensor
     loss_weights: Tensor
     """The largest is 1."""
+    label_units: Sequence[float]
 
     @property
     def error_limits(self) -> Tensor:
-        """1 for a binary task, whose errors are thus not clipped, and 2 for a regression."""
-        return torch.tensor(
-            [2 * math.sqrt(task_loss.task_type.maximum_curvature) for task_loss in self.task_losses]
-        )
+        """1 for a binary task, whose errors are thus not clipped, and 2 `label_units` for a regression."""
+        curvatures = [task_loss.task_type.maximum_curvature for task_loss in self.task_losses]
+        return 2 * torch.tensor(curvatures).sqrt() * torch.tensor(self.label_units)
 
     def compute_errors(self, embeddings: Tensor, targets: Tensor) -> Tensor:
         """Return errors from -1 to 1 in units of `error_limits`, and 0 where `targets` is NaN."""

@@ -18,13 +18,12 @@ _SIGNIFICANT_NOISE_RATIO = 3.5
 
 
 class CurrentCounts:
-    def __init__(self, dataset: Dataset, registered_counts: Mapping[str, float], release_cost: float) -> None:
+    def __init__(self, dataset: Dataset, registered_counts: Mapping[str, float]) -> None:
         self._exact_counts = {
             name: len(np.unique(dataset.subject_ids[~np.isnan(labels)]))
             for name, labels in dataset.labels.items()
         }
         self._registered_counts = registered_counts
-        self._release_cost = release_cost
         self._precisions = defaultdict[str, float](float)
         self._weighted_sums = defaultdict[str, float](float)
         """The sums, over all releases, of the inverse variances and of the counts times those."""
@@ -33,12 +32,12 @@ class CurrentCounts:
         """Return the scaled counts, to which a subject adds a squared norm of at most `COUNT_FRACTION`."""
         return np.array([math.sqrt(COUNT_FRACTION / len(names)) * self._exact_counts[name] for name in names])
 
-    def add_release(self, names: Sequence[str], noisy_sums: Doubles) -> None:
+    def add_release(self, names: Sequence[str], noisy_sums: Doubles, noise_scale: float) -> None:
         """Record the release of `compute_sums`."""
         factor = math.sqrt(COUNT_FRACTION / len(names))
         for name, value in zip(names, noisy_sums.tolist(), strict=True):
-            self._precisions[name] += self._release_cost * factor**2
-            self._weighted_sums[name] += self._release_cost * factor * value
+            self._precisions[name] += (factor / noise_scale) ** 2
+            self._weighted_sums[name] += factor * value / noise_scale**2
 
     def estimate_count(self, name: str) -> float:
         """Return the registered count, unless the releases contradict it. It reads no data."""

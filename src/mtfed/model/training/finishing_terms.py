@@ -1,5 +1,6 @@
 """Each subject's terms of a finishing round. `mtfed.learning.stacking` reads their sums."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -89,3 +90,14 @@ def compute_finishing_terms(state: FinishingState, loss: TaskLoss, rows: ScoredR
         torch.cat([errors, others], dim=1),
     ]
     return {field: values.numpy() for field, values in zip(BOUNDS, terms, strict=True)}
+
+
+def share_bound(terms: Mapping[str, Doubles]) -> dict[str, Doubles]:
+    """Scale a subject's `terms` to the bound of a `SubjectSum.group`. Its error keeps its full weight."""
+    errors = terms["finishing_mean"][:, :1]
+    error_energies = np.square(errors / MEAN_BOUND)
+    energies = sum(np.square(terms[field] / bound).sum(1, keepdims=True) for field, bound in BOUNDS.items())
+    divisors = np.sqrt(np.maximum((energies - error_energies) / (1 - error_energies), 1))
+    scaled = {field: values / divisors for field, values in terms.items()}
+    scaled["finishing_mean"][:, :1] = errors
+    return scaled

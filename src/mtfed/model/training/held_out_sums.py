@@ -16,7 +16,7 @@ from mtfed.model.evaluation import stack_heads
 from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
-from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms
+from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms, share_bound
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.path_terms import compute_path_terms, get_path_bounds
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT
@@ -88,6 +88,8 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
             targets = correct_selection_bias(context, name, outputs, scored.targets, scored.weights)
             parts[0][name] = dataclasses.replace(scored, targets=targets)
         terms = [compute_finishing_terms(state, loss, part[name]) for part in parts]
+        if context.has_budget:
+            terms = [share_bound(terms[0])]
         for field, bound in BOUNDS.items():
             # Every validation subject is drawn, and only they have terms in their own field.
             factor = 1.0 if field == "validation_gradient" else factors[name]
@@ -99,6 +101,7 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
                 subject_ids=np.arange(len(values)),
                 bound=bound,
                 spends_budget=field != "fold_gradient",
+                group="finishing",
                 expansion_factor=factor,
             )
 

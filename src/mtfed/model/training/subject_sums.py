@@ -5,7 +5,7 @@ bounds it and adds its noise, with or without a privacy budget.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -38,6 +38,9 @@ class SubjectSum:
     """The largest norm of one subject's summed terms. The sum's noise is `NOISE_RATIO` times that."""
     spends_budget: bool = True
     """If not, a site with a privacy budget sends only its share of the noise."""
+    group: str = ""
+    """Under a privacy budget, a task's sums of one group cost as much as one sum. Their `terms` have the same
+    rows, and a subject's are scaled down until their squared norms over their bounds add up to at most 1."""
     expansion_factor: float = 1.0
     """How many of the site's subjects each of a sample's stands for. It must not depend on the labels."""
 
@@ -81,6 +84,15 @@ def sum_bounded_terms(terms: NDArray[np.floating], subject_ids: NDArray[np.integ
         subject_terms, norms = subject_terms[is_finite], norms[is_finite]
     sums: Doubles = ((norms / bound).clamp(min=1).reciprocal() @ subject_terms).numpy()
     return sums
+
+
+def sum_group(items: Sequence[SubjectSum]) -> Doubles:
+    """Return the concatenated sums of one group over their bounds. A subject adds a norm of at most 1."""
+    first, *others = items
+    if not others:
+        return first.sum_terms() / first.bound
+    assert all(np.array_equal(item.subject_ids, first.subject_ids) for item in others)
+    return sum_bounded_terms(np.hstack([item.terms / item.bound for item in items]), first.subject_ids, 1.0)
 
 
 def compute_noise_share(site_count: int, expansion_factor: float = 1.0) -> float:

@@ -10,6 +10,7 @@ from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
 from mtfed.model.training.comparison_terms import compute_comparison_sums
 from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_path_sums
+from mtfed.model.training.label_scale_terms import compute_label_scale_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
 from mtfed.model.training.revisions import add_revision_flags
@@ -22,7 +23,12 @@ from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
 
-SUM_FUNCTIONS: list[SumFunction] = [compute_path_sums, compute_finishing_sums, compute_comparison_sums]
+SUM_FUNCTIONS: list[SumFunction] = [
+    compute_label_scale_sums,
+    compute_path_sums,
+    compute_finishing_sums,
+    compute_comparison_sums,
+]
 """See `mtfed.model.training.subject_sums`."""
 
 

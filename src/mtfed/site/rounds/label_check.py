@@ -10,6 +10,7 @@ from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.label_counts import count_tables, measure_evidence
 from mtfed.model.noise import derive_key, draw_normal_vector
+from mtfed.model.training.budget_release import NoisySums
 from mtfed.protocol.rounds import Assignment
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import PrivacyLedger
@@ -102,7 +103,7 @@ class LabelChecker:
                 )
         return self.withheld_tasks
 
-    def release_sums(self, sums: Doubles) -> Doubles:
+    def release_sums(self, sums: Doubles) -> NoisySums:
         """Release a round's `sums` at all but `TABLE_COST_FRACTION` of its cost, with the tasks' tables."""
         assert self._ledger is not None and self._round is not None
         ledger, (model, assignment, task_types) = self._ledger, self._round
@@ -111,15 +112,19 @@ class LabelChecker:
         key = derive_key(self._key, str(assignment.round_number))
         tables = count_tables(self._encoder, model, self._dataset, task_types, checks, key=key)
         table_factor /= math.sqrt(max(len(tables), 1))
-        values = ledger.release_sums(np.append(sum_factor * sums, table_factor * tables))
-        variance = 1 / ledger.budget.round_cost / table_factor**2
+        cost = ledger.compute_round_cost(assignment.directive.budget_share)
+        values = ledger.release_sums(np.append(sum_factor * sums, table_factor * tables), cost)
+        variance = 1 / cost / table_factor**2
         for task, table in zip(task_types, values[len(sums) :].reshape(-1, 2, 2) / table_factor, strict=True):
             class_counts = None if task_types[task].is_continuous else NoisyCounts(table.sum(1), 2 * variance)
+            is_scored = task in model.heads and not model.is_constant(task)
             added = LabelEvidence(
-                class_counts=class_counts, table=NoisyCounts(table, variance) if task in model.heads else None
+                class_counts=class_counts, table=NoisyCounts(table, variance) if is_scored else None
             )
             self._evidence[task] = self._evidence.get(task, LabelEvidence()).add_release(added)
-        return values[: len(sums)] / sum_factor
+        return NoisySums(
+            values=values[: len(sums)] / sum_factor, noise_scale=1 / math.sqrt(cost) / sum_factor, cost=cost
+        )
 
     def add_votes(self, assignment: Assignment, statistics: Mapping[str, TaskStatistics]) -> None:
         """Complete the round's `statistics`."""

@@ -7,7 +7,7 @@ import time
 from msgspec.structs import replace
 
 from mtfed.protocol import site_api
-from mtfed.protocol.base import Digest, PositiveCount, decode, hash_bytes
+from mtfed.protocol.base import Digest, NonNegative, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, OutcomeRequest, Phase
@@ -46,6 +46,7 @@ class PendingUpdate(StateFile, frozen=True, kw_only=True):
     payload: bytes
     claim_id: Digest | None = None
     """The `BudgetSpending.ledger_hash` of an update that spends a privacy budget."""
+    release_cost: NonNegative = 0.0
 
 
 class Participation:
@@ -188,7 +189,8 @@ class Participation:
             policy=trainer.configuration.policy,
             digest=hash_bytes(payload),
             payload=payload,
-            claim_id=self._claim_id if result.is_charged else None,
+            claim_id=self._claim_id if result.release_cost else None,
+            release_cost=result.release_cost,
         )
         self._client.egress.log.append_record(
             UpdateRecord,
@@ -206,7 +208,7 @@ class Participation:
     async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> bool:
         """Return False if the update was dropped, because its policy no longer applies."""
         epoch, round_number = pending.epoch, pending.round_number
-        spending, budget = self._ledger_file.get_spending(), pending.policy.privacy_budget
+        spending = self._ledger_file.get_spending()
         try:
             receipt = await upload_update(
                 self._client,
@@ -214,7 +216,7 @@ class Participation:
                 payload=pending.payload,
                 is_resumed=is_resumed,
                 budget_spending=spending and replace(spending, ledger_hash=pending.claim_id),
-                release_cost=budget.round_cost if budget and pending.claim_id else 0.0,
+                release_cost=pending.release_cost,
                 check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),
             )
         except DeclineError:

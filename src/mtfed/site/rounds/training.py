@@ -14,7 +14,7 @@ from polars.exceptions import PanicException
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.labels.report_range import find_unreportable_tasks
-from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks, find_narrow_tasks
+from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks
 from mtfed.data.meds.directory import compute_label_fingerprint
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.masking.envelopes import list_protected_tasks
@@ -36,7 +36,6 @@ from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_priv
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
 from mtfed.site.versions.anchors import select_anchor_models
-from mtfed.tasks.statistics import Doubles
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
 
@@ -137,7 +136,6 @@ def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettin
     """Under a privacy budget only a stated unit excludes a task, since a test of the labels is a release."""
     messages = find_misscaled_tasks(data.dataset.training, tasks)
     if data.ledger is not None:
-        messages = find_narrow_tasks(data.dataset.training, tasks) | messages
         conflicts = find_conflicting_units(data.dataset.training.label_units, tasks)
         warnings = tuple(f"task {task}: {text}" for task, text in messages.items() if task not in conflicts)
         for warning in warnings:  # No metric of this site can show the effect.
@@ -189,7 +187,7 @@ class SiteTrainer:
             from mtfed.model.training.budget_release import BudgetRelease  # Imports PyTorch.
             from mtfed.model.training.outputs import OutputSplitter
             from mtfed.model.training.trainer import LocalTrainer
-            from mtfed.site.rounds.label_check import TABLE_COST_FRACTION, LabelChecker
+            from mtfed.site.rounds.label_check import LabelChecker
 
             self._splitter = OutputSplitter(data.tasks)
             dataset = self._splitter.split_dataset(data.dataset)
@@ -199,8 +197,7 @@ class SiteTrainer:
                 else BudgetRelease(
                     dataset.training,
                     subject_counts=self._splitter.repeat_values(data.admission.noisy_counts),
-                    release_sums=self._release_sums,
-                    release_cost=(1 - TABLE_COST_FRACTION) * data.ledger.budget.round_cost,
+                    release_sums=lambda sums: self.label_checker.release_sums(sums),
                 )
             )
             self._trainer = LocalTrainer(
@@ -212,16 +209,13 @@ class SiteTrainer:
                 budget=budget,
                 device=configuration.resources.device,
             )
-            self.label_checker = LabelChecker(
+            self.label_checker: LabelChecker = LabelChecker(
                 self._trainer.encoder,
                 data.dataset.training,
                 configuration.policy,
                 data.ledger,
                 secret_seed=data.secret_seed,
             )
-
-    def _release_sums(self, sums: Doubles) -> Doubles:
-        return self.label_checker.release_sums(sums)
 
     def run_round(
         self,
