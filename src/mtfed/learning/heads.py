@@ -287,13 +287,7 @@ def _update_head(
             pooled_mean,
         )
         head = head + compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
-        cycle = get_directive(plan).cycle
-        absence = max(1 - subject_count / cycle.fitted_counts.get(task, subject_count), 0) / HALF_GAIN_ABSENT_FRACTION
-        kept = absence**4 / (1 + absence**4)
-        error = _estimate_bias_error(plan, task, terms)[0] * (1 - get_directive(plan).rate / max(cycle.rate_sum, get_directive(plan).rate))
-        error = state.absence_weight * state.absence_error + (1 - state.absence_weight) * error
-        state = replace(state, absence_weight=kept, absence_error=error)
-        split_head(head).bias[0] += _compute_bias_step(plan, task, terms, delivered_fraction, kept * error)
+        split_head(head).bias[0] += _compute_bias_step(plan, task, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
@@ -383,7 +377,7 @@ def _compute_step(
     return np.append(step / norm, -compute_dot(mean, step)), output_variance
 
 
-def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float, offset) -> float:
+def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float) -> float:
     """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
 
     The encoder and the weights move the mean output in every round. At the head's falling rate, the bias
@@ -391,7 +385,6 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     """
     settings = plan.settings.tasks[task]
     error, noise_variance = _estimate_bias_error(plan, task, terms)
-    error -= offset
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
     label_unit = get_state(plan).get_task(task).label_unit
     drift_variance = label_unit * label_unit * create_task_type(settings).bias_drift_variance + max(

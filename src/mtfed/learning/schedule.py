@@ -77,8 +77,7 @@ def record_training_round(
         if task in head_lags:
             head_lags[task] *= 1 - head_rate
         fitted_count = fitted_counts.get(task, count)
-        absence = max(1 - count / fitted_count, 0) / 0.03
-        fitted_counts[task] = fitted_count + 1 / (1 + absence**4) * head_rate * step_fractions[task] * (count - fitted_count)
+        fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
     # A replica's restart can make a running site look offline, so one that has delivered does not count.
     offline_sites = {*cycle.offline_sites, *set(plan.offline_sites).difference(*task_sites.values())}
     slow_sites = set(cycle.slow_sites if cycle.rate_sum else plan.members)

@@ -103,8 +103,6 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
     """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
-    absence_weight: Fraction = 0.0
-    absence_error: Finite = 0.0
     label_mean: Finite | UnsetType = UNSET
     label_deviation: Positive | UnsetType = UNSET
     """Those of a regression's targets, if `mtfed.learning.label_scale` has measured them."""
