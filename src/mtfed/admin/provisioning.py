@@ -20,8 +20,9 @@ from mtfed.admin.directory import (
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import MetadataStoreKind, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
-from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.task_definitions.federation import read_federation
 from mtfed.storage.etcd.disk import mark_for_bootstrap
 from mtfed.storage.files import create_directory, lock_directory, replace_durably, write_atomically
 from mtfed.storage.seed import write_genesis
@@ -35,7 +36,7 @@ def initialize_cluster(
     from mtfed.model.definition import create_definition  # Both import PyTorch.
 
     metadata_store = select_metadata_store(addresses)
-    federation = read_toml(federation_path, FederationConfiguration)
+    federation = read_federation(federation_path)
     names = [ADMIN_DIRECTORY_NAME, *(address.name for address in addresses)]
     signing_key = Ed25519PrivateKey.generate()
     with stage_directories(output_directory, names) as staging_directory:

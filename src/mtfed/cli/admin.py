@@ -18,11 +18,12 @@ from mtfed.cli.access import (
 )
 from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning
 from mtfed.protocol.cluster import ReplicaAddress, Service
-from mtfed.protocol.configuration import FederationConfiguration, read_toml
+from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.setting_changes import list_changes
+from mtfed.protocol.task_definitions.federation import read_federation
 
 if TYPE_CHECKING:
     from mtfed.admin.client import AdminClient
@@ -248,7 +249,7 @@ async def apply_settings(
     from mtfed.admin.client import AdminClient
     from mtfed.admin.initial_weights import check_initial_weights
 
-    federation = read_toml(federation_path, FederationConfiguration)
+    federation = read_federation(federation_path)
     settings = federation.get_settings()
     async with AdminClient(admin_directory, reason=reason) as client:
         status = await client.get_status()

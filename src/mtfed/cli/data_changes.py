@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from mtfed.cli.data import MedsArgument
+from mtfed.cli.data_labels import refresh_derived_labels
 from mtfed.cli.output import JsonOption, print_json, print_line, print_warning
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from mtfed.site.state import SiteState
@@ -20,6 +21,7 @@ def undo_import(directory: MedsArgument, as_json: JsonOption = False) -> None:
     from mtfed.data.importing.undo import undo_batch
 
     summary = undo_batch(directory)
+    refresh_derived_labels(directory)
     for warning in summary.warnings:
         print_warning(warning)
     if as_json:
@@ -52,6 +54,7 @@ def remove_subjects(
     erase_at_site()  # Also if the directory no longer has the subject, as after a kill.
     summary = erase_subjects(directory, subject)
     erase_at_site()  # A running site may have written its files meanwhile.
+    refresh_derived_labels(directory)
     if not state.configuration_path.exists():
         print_warning(
             f"if a site reads {directory}, repeat this command with its --state-directory, so that the "

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from mtfed.cli.data_labels import refresh_derived_labels
 from mtfed.cli.output import (
     JsonOption,
     OutputDirectoryOption,
@@ -144,6 +145,7 @@ def import_data(
         summary = import_csv(
             events or [], output_directory, labels=sources, options=options, report_progress=report_progress
         )
+    refresh_derived_labels(output_directory)
     for warning in summary.warnings:
         print_warning(warning)
     if as_json:

@@ -16,6 +16,7 @@ from mtfed.cli import (
     data,
     data_changes,
     data_import,
+    data_labels,
     history,
     load,
     model,
@@ -44,6 +45,8 @@ admin.app.command("history")(accounts.show_history)
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
 data.app.command("import")(data_import.import_data)
+data.app.command("label")(data_labels.label_events)
+data.app.command("templates")(data_labels.write_templates)
 data.app.command("undo")(data_changes.undo_import)
 data.app.command("remove")(data_changes.remove_subjects)
 data.app.command("unblock")(data_changes.unblock_erased_subjects)

@@ -30,6 +30,8 @@ class TaskSettings(Struct, frozen=True, kw_only=True):
     """The unit of `mean` and `std`. A site whose labels state another unit does not train the task."""
     related: dict[Name, Correlation] = {}
     """The expected correlation of this task's risk with other tasks' risks. It is the affinity's prior."""
+    definition: Annotated[str, Meta(max_length=4096)] | UnsetType = UNSET
+    """A key of `Settings.definitions`. In federation.toml, it may be the path of a definition's file."""
 
     def list_forbidden_changes(self, new: "TaskSettings") -> list[str]:
         """Return the keys that `new` changes, although they fix the meaning of the task's trained head."""

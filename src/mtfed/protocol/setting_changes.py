@@ -22,7 +22,7 @@ def list_changes(old_settings: Settings, new_settings: Settings) -> list[Setting
     return [
         SettingChange(key=".".join(path), old_value=old_values.get(path), new_value=new_values.get(path))
         for path in sorted(old_values.keys() | new_values.keys())
-        if old_values.get(path) != new_values.get(path)
+        if old_values.get(path) != new_values.get(path) and path[0] != "definitions"
     ]
 
 

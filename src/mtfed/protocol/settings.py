@@ -5,7 +5,7 @@ from typing import Annotated, Literal, TypeVar
 from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import replace
 
-from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
+from mtfed.protocol.base import Digest, Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
 
 DEADLINE_FRACTION = 0.85
@@ -36,6 +36,13 @@ class SiteSettings(Struct, frozen=True, kw_only=True):
     """Sites with the same region can fail together, so a round's key holders are in different ones."""
 
 
+MAXIMUM_DEFINITION_LENGTH = 65_536
+DefinitionTexts = Annotated[
+    dict[Digest, Annotated[str, Meta(max_length=MAXIMUM_DEFINITION_LENGTH)]], Meta(max_length=256)
+]
+"""The canonical text of each task definition, by its hash."""
+
+
 class Settings(Struct, frozen=True, kw_only=True):
     tasks: Annotated[dict[Name, TaskSettings], Meta(min_length=1, max_length=256)]
     round_seconds: Positive = 600.0
@@ -52,6 +59,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     training: TrainingSettings = TrainingSettings()
     aggregation: AggregationSettings = AggregationSettings()
     codec: CodecSettings = CodecSettings()
+    definitions: DefinitionTexts | UnsetType = UNSET
+    """A round's plan omits them, and so does every manifest but the first."""
 
     def reset_former_defaults(self) -> "Settings":
         """Return these settings with today's defaults in place of those that an earlier release stored.

@@ -20,6 +20,7 @@ from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.manifest_header import SiteProof
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms, NoiseScope
 from mtfed.protocol.rounds import Assignment, Receipt
+from mtfed.protocol.settings import DefinitionTexts
 from mtfed.protocol.trust import TrustChain
 
 CALLER_HEADER = "Mtfed-Caller"
@@ -95,6 +96,11 @@ class ExclusionReason(enum.StrEnum):
     """They contradict the median site's. The task keeps its label count, and so its quorum."""
     NOT_ALLOWED = "not_allowed"
     """The site had registered the task, which is no longer in its `allowed_tasks`."""
+    UNACCEPTED_DEFINITION = "unaccepted_definition"
+    DEFINITION_MISMATCH = "definition_mismatch"
+    """The site has labels of another definition, and has not accepted the task's."""
+    UNDERIVABLE_LABELS = "underivable_labels"
+    """The site's codes, units or permissions do not suit the definition that it has accepted."""
 
 
 ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
@@ -205,6 +211,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     added_tasks: TaskNames = ()
     """Those of `tasks` that the caller must register as `checked_tasks` once it has read its labels."""
     has_registered: bool = False
+    definitions: DefinitionTexts = {}
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
     is_spending_outdated: bool = False

@@ -11,8 +11,9 @@ import msgspec
 
 from mtfed.data.meds.directory import list_tasks, select_labelled_tasks
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
-from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.configuration import FederationConfiguration, format_toml
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.task_definitions.federation import read_federation
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.runtime.progress import ProgressCallback
 from mtfed.simulation.scenario import Scenario
@@ -111,7 +112,7 @@ def _override_settings(
     scenario: Scenario, source_path: Path, *, site_ids: list[str]
 ) -> FederationConfiguration:
     site_count = len(site_ids)
-    source = read_toml(source_path, FederationConfiguration)
+    source = read_federation(source_path)
     source_keys = tomllib.loads(source_path.read_text(encoding="utf-8-sig")).keys()
     overrides: dict[str, Any] = {
         "pace": scenario.pace,

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Count, Name, PositiveCount, Struct
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings, TrainingDirective
@@ -17,6 +17,8 @@ from mtfed.site.privacy_budget import PrivacyBudget
 class Policy(Struct, frozen=True, kw_only=True):
     allowed_tasks: tuple[Name, ...] | None = None
     """None allows every task that has labels."""
+    accepted_definitions: dict[Name, Digest] = {}
+    """By task, the hash of the only definition from which the site derives its labels."""
     minimum_subject_count: Count = 11
     """The fewest subjects of a task, and of each class of a binary task, behind any update."""
     class_minimum_scope: Literal["alliance", "site"] = "alliance"

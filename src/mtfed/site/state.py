@@ -145,6 +145,7 @@ class SiteState:
         self.activity_path = directory / "activity.msgpack"
         self.model_directory = directory / "models"
         self.download_directory = directory / "downloads"
+        self.task_definitions_directory = directory / "definitions"
         self.rules_path = directory / "rules.toml"
         self.cache_directory = directory / "cache"
         self.retained_directory = directory / "retained"

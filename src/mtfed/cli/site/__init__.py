@@ -2,11 +2,13 @@
 
 import typer
 
-from mtfed.cli.site import diagnostics, model, operation
+from mtfed.cli.site import definitions, diagnostics, model, operation
 
 app = typer.Typer(help="Enroll, check and run a hospital's site.", no_args_is_help=True)
 app.command("enroll")(operation.enroll_site)
 app.command("run")(operation.run_site)
+app.command("definitions")(definitions.show_definitions)
+app.command("accept-definition")(definitions.accept_definition)
 app.command("check")(diagnostics.check_site)
 app.command("status")(diagnostics.show_status)
 app.command("dry-run")(diagnostics.show_dry_run)

@@ -175,6 +175,7 @@ class SiteRoutes:
             definition=self._history.definition,
             specification=specification,
             tasks=self._view.settings.settings.tasks,
+            definitions=self._view.settings.settings.definitions or {},
             tasks_hash=self._view.settings.hash_tasks(),
             is_suspended=record.is_suspended,
             trial_training=self._view.settings.settings.training if is_excluded else None,

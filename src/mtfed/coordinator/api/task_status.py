@@ -29,6 +29,9 @@ _REMEDIES: dict[str, str] = {
         "have the sites with too few subjects lower `minimum_subject_count` or set a privacy budget"
     ),
     ExclusionReason.NOT_ALLOWED: "have a site add the task to its `allowed_tasks` again",
+    ExclusionReason.UNACCEPTED_DEFINITION: "have the sites review `mtfed site definitions`",
+    ExclusionReason.DEFINITION_MISMATCH: "have the sites accept the task's current definition",
+    ExclusionReason.UNDERIVABLE_LABELS: "have the sites map the codes that `mtfed site check` reports",
     ExclusionReason.WRONG_LABEL_SCALE: "have the sites correct the labels that `mtfed site check` reports",
 }
 

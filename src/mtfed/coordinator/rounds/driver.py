@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NoReturn
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
@@ -163,7 +164,7 @@ class RoundDriver:
                 epoch=view.federation.epoch,
                 round_number=previous.round_number + 1,
                 base=base,
-                settings=settings.settings,
+                settings=replace(settings.settings, definitions=UNSET),
                 label_counts=label_counts,
                 previous_quorums=quorums,
                 previous_refusal=refusal_reason,

@@ -1,4 +1,4 @@
-"""Making billing records known when their encounter ends, which may be in an earlier or a later export."""
+"""Moving billing records to the end of their encounter, which may be in an earlier or a later export."""
 
 from collections.abc import Sequence
 from datetime import datetime
@@ -9,12 +9,12 @@ from mtfed.data.importing.history import ImportHistory
 from mtfed.data.rules.calendar import is_midnight
 from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, HOSPITAL
 from mtfed.data.sources.standard.table import AFTER_START, ENCOUNTER_ID, ENCOUNTER_RULE, REPORT_CODE
-from mtfed.data.store.facts import INSTANT, select_event_time
+from mtfed.data.store.facts import INSTANT
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.versions import KNOWN_END_TIME
 
 OPEN_TIME = datetime(9999, 1, 1)
-"""The `known_time` of a row whose encounter has not ended."""
+"""The time of a row whose encounter has not ended."""
 
 _TIME_COLUMNS = ("local_time", "time_kind", "utc_offset_seconds")
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
@@ -27,7 +27,7 @@ _START_CODES, _END_CODES = (list(codes) for codes in zip(*ENCOUNTER_CODES.values
 def apply_encounter_times(
     stored: Sequence[Shard], rows: pl.DataFrame, history: ImportHistory
 ) -> pl.DataFrame:
-    """Return the new `rows` with their `known_time`, and the `stored` ones whose encounter they end."""
+    """Return the new `rows` with their final times, and the `stored` ones whose encounter they end."""
     if ENCOUNTER_RULE not in rows:
         return rows
     rows = _apply_report_times(rows)
@@ -39,16 +39,17 @@ def apply_encounter_times(
     is_charted = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
     is_charted &= (pl.col("start_time") < _TIME).fill_null(True)
     waiting = waiting.remove((_RULE == AFTER_START) & is_charted).drop("start_time")
+    # The time as exported stays the key of a row that has no other.
+    key = pl.concat_str("subject_id", "local_time", "text_value", separator="/", ignore_nulls=True)
+    waiting = waiting.with_columns(pl.coalesce("result_id", key))
     reopened = (
-        linked.filter(known_time=OPEN_TIME)
+        linked.filter(time=OPEN_TIME)
         .join(encounters.drop_nulls("end_source_index"), _KEY, "semi")
-        .join(rows, ["subject_id", "code", "result_id"], "anti")
-        .join(waiting, [*_KEY, "code", "local_time"], "anti")
-        .with_columns(known_time=None, source_index=None, has_century=True, has_retraction_column=False)
+        .join(pl.concat([rows, waiting.drop("index")]), ["subject_id", "code", "result_id"], "anti")
+        .with_columns(source_index=None, has_century=True, has_end_time=False, has_retraction_column=False)
     )
     delayed = _delay_rows(pl.concat([waiting, reopened], how="diagonal_relaxed"), encounters, history)
-    is_open = pl.col("known_time") == OPEN_TIME
-    history.record_remark("not known until its encounter has ended", delayed.filter(is_open))
+    history.record_remark("not known until its encounter has ended", delayed.filter(time=OPEN_TIME))
     others = rows.with_row_index().join(waiting, "index", "anti", maintain_order="left")
     others = others.with_columns(pl.when(_CODE.is_in(_START_CODES + _END_CODES)).then(_ID))
     result = pl.concat([others, delayed.select(others.columns)], how="vertical_relaxed")
@@ -102,28 +103,20 @@ def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
 
 
 def _delay_rows(rows: pl.DataFrame, encounters: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:
-    """A row without a time gets that of the end. A known file's row gets the end's source: that is new."""
+    """Move `rows` to their encounter's end. A known file's row gets the end's source, which is new."""
     rows = rows.join(encounters, _KEY, "left", maintain_order="left")
-    is_open = pl.col("end_time").is_null()
     end = {
+        "time": pl.col("end_time").fill_null(OPEN_TIME),
         "local_time": pl.col("end_local_time").fill_null(OPEN_TIME),
         "time_kind": pl.col("end_time_kind").fill_null(INSTANT),
         "utc_offset_seconds": pl.col("end_utc_offset_seconds"),
     }
-    is_later = (pl.col("end_time") > KNOWN_END_TIME).fill_null(True) | is_open
-    lacks_time = (pl.col("local_time") == OPEN_TIME).fill_null(True)
+    is_moved = ((end["time"] > _TIME) | (_TIME == OPEN_TIME)).fill_null(True)
     has_new_source = history.is_known().fill_null(True) & pl.col("end_source_index").is_not_null()
     return rows.with_columns(
-        *(pl.when(lacks_time).then(end[name]).otherwise(name).alias(name) for name in _TIME_COLUMNS),
-        *(
-            pl.when(is_later).then(end[name]).otherwise(known_name).alias(known_name)
-            for name, known_name in zip(_TIME_COLUMNS, _KNOWN_COLUMNS, strict=True)
-        ),
+        *(pl.when(is_moved).then(value).otherwise(name).alias(name) for name, value in end.items()),
         *(
             pl.when(has_new_source).then(f"end_{name}").otherwise(name).alias(name)
             for name in _SOURCE_COLUMNS
         ),
-        has_end_time=~is_open,
-    ).with_columns(
-        time=pl.when((_TIME == OPEN_TIME).fill_null(True)).then(select_event_time()).otherwise(_TIME)
     )

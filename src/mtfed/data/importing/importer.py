@@ -17,6 +17,7 @@ from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSour
 from mtfed.data.importing.rule_changes import add_stated_statuses, stage_rules
 from mtfed.data.importing.subjects import resolve_subjects
 from mtfed.data.importing.units import UNITS_FILE, check_units, read_stored_units
+from mtfed.data.labels.derived.records import list_derived_tasks, read_derivation
 from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.events import read_modifier_columns
@@ -84,9 +85,14 @@ def _stage_import(
 
     context = SourceContext(options, rules, update.scratch_directory, report_progress)
     _observe_stored_offsets(context.offsets, shards, batches, rules, directory)
-    task_names = [path.name for path in layout.list_task_directories(directory)]
+    derived_tasks = list_derived_tasks(directory)
+    task_names = [
+        path.name for path in layout.list_task_directories(directory) if path.name not in derived_tasks
+    ]
     events, labels = EventFiles(context), LabelFiles(context, task_names)
     files = [labels.read_file(source) for source in label_sources]  # Smaller, so their errors come early.
+    for task in (task for task in labels.tasks if read_derivation(directory, task)):
+        raise DataError(f"the labels of {task} are derived; to import them instead, delete labels/{task}")
     for path in event_paths:
         if options.source_format == "table":
             files.append(events.read_file(path))

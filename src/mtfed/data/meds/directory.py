@@ -84,19 +84,19 @@ def list_event_files(directory: Path) -> list[Path]:
 
 
 def list_label_files(directory: Path, task: str) -> list[Path]:
-    return list_parquet_files(_find_task_directory(directory, task))
+    return list_parquet_files(find_task_directory(directory, task))
 
 
 def read_label_unit(directory: Path, task: str) -> str:
     """Read the unit that the MEDS `directory` states for the labels of `task`. Empty is unstated."""
-    path = _find_task_directory(directory, task) / LABEL_UNIT_FILE
+    path = find_task_directory(directory, task) / LABEL_UNIT_FILE
     try:
         return path.read_text(encoding="utf-8-sig").strip() if path.exists() else ""
     except UnicodeError as error:
         raise DataError(f"{path} is not UTF-8 text; save it as UTF-8") from error
 
 
-def _find_task_directory(directory: Path, task: str) -> Path:
+def find_task_directory(directory: Path, task: str) -> Path:
     """Find the directory of `task`, which may be named in another letter case."""
     path = directory / LABELS_DIRECTORY / task
     if path.exists():
@@ -109,7 +109,7 @@ def _find_task_directory(directory: Path, task: str) -> Path:
 def list_task_directories(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[Path]:
     """List the label directories that `policy` allows. A task's name may start with an underscore."""
     if policy.allowed_tasks is not None:
-        return sorted({_find_task_directory(directory, task) for task in policy.allowed_tasks})
+        return sorted({find_task_directory(directory, task) for task in policy.allowed_tasks})
     return sorted(path for path in (directory / LABELS_DIRECTORY).glob("[!.]*") if path.name != "_temporary")
 
 

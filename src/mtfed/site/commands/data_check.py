@@ -10,6 +10,12 @@ from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
 from mtfed.site.state import SiteState
 
+_DEFINITION_REASONS = (
+    ExclusionReason.UNACCEPTED_DEFINITION,
+    ExclusionReason.DEFINITION_MISMATCH,
+    ExclusionReason.UNDERIVABLE_LABELS,
+)
+
 
 def check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
     configuration, definition = state.read_configuration(), federation.get_latest_definition()
@@ -35,6 +41,8 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
             fix = "add labels; docs/privacy.md says when a privacy budget counts them again"
         if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
             fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
+        if data.admission.reasons.get(task) in _DEFINITION_REASONS:
+            fix = "none, unless the site is to train it; docs/tasks.md describes definitions"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
     for task in list_withheld_tasks(federation.excluded_tasks):
         detail = (

@@ -1,8 +1,8 @@
-"""Enrolling a site, rotating its key, and accepting a new epoch. All of it works beside a running site."""
+"""Enrolling a site, rotating its key, and accepting an epoch or a definition, also beside a running site."""
 
 import asyncio
 import secrets
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,6 +18,7 @@ from mtfed.protocol.site_api import (
     Invitation,
     ReinstateRequest,
 )
+from mtfed.protocol.task_definitions.documents import decode_definition, hash_definition
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.privacy_ledger import create_ledger
@@ -32,6 +33,7 @@ from mtfed.site.state import (
     read_recomputable_file,
     verify_definition,
 )
+from mtfed.site.task_definitions import store_definition
 from mtfed.storage.files import create_directory, lock_directory, write_atomically
 
 _CONFIGURATION_HEADER = b"# The settings and the policy of this site. docs/site-guide.md lists every key.\n"
@@ -100,6 +102,36 @@ async def accept_epoch(state_directory: Path, epoch: int) -> None:
             f"and this site has accepted epoch {state.read_epoch()}"
         )
     write_atomically(state.epoch_path, encode_file(AcceptedEpoch(epoch=epoch)))
+
+
+async def fetch_definitions(state: SiteState) -> dict[str, str]:
+    """Return the text of each allowed task's definition. It is checked against the task's hash."""
+    async with connect_site(state) as client:
+        federation = await client.get_federation()
+    texts = {hash_definition(text): text for text in federation.definitions.values()}
+    tasks = state.read_configuration().policy.select_tasks(federation.tasks)
+    return {
+        name: texts[task.definition]
+        for name, task in tasks.items()
+        if task.definition and task.definition in texts
+    }
+
+
+async def accept_definitions(state: SiteState, hashes: Sequence[str]) -> list[str]:
+    """Add the definitions with `hashes` to the policy, and return their tasks."""
+    texts = await fetch_definitions(state)
+    keys = {name: key for name, text in texts.items() if (key := hash_definition(text)) in hashes}
+    if unknown := sorted(set(hashes) - set(keys.values())):
+        raise ConfigurationError(
+            f"no allowed task has the definition {unknown[0]}, so none was accepted; "
+            "run `mtfed site definitions`"
+        )
+    for name in keys:
+        decode_definition(texts[name])
+        store_definition(state, texts[name])
+    accepted = state.read_configuration().policy.accepted_definitions | keys
+    _write_configuration(state, None, {"policy": Policy(accepted_definitions=accepted)})
+    return list(keys)
 
 
 def _write_configuration(

@@ -35,6 +35,7 @@ from mtfed.site.privacy_ledger import (
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
+from mtfed.site.task_definitions import derive_site_labels
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
@@ -107,6 +108,7 @@ def load_permitted_data(
 
     Without `ledger_file` it spends no privacy budget, so nothing that derives from the result may be sent.
     """
+    derivation = derive_site_labels(state, configuration, tasks)
     label_fingerprints = {
         task: compute_label_fingerprint(configuration.data_directory, task)
         for task in filter(configuration.policy.allows_task, tasks)
@@ -114,7 +116,7 @@ def load_permitted_data(
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
-        tasks=tasks,
+        tasks={name: task for name, task in tasks.items() if name not in derivation.exclusions},
         policy=_create_read_policy(configuration.policy),
         cache_directory=state.cache_directory,
         rules_path=state.rules_path,
@@ -127,9 +129,13 @@ def load_permitted_data(
             label_fingerprints,
             max(configuration.policy.minimum_subject_count, 1),
         )
-    return apply_policy(
+    dataset = replace(dataset, warnings=(*dataset.warnings, *derivation.warnings))
+    data = apply_policy(
         configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
     )
+    for task, (reason, explanation) in derivation.exclusions.items():
+        data.admission.exclude_task(task, reason, explanation)
+    return data
 
 
 def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:

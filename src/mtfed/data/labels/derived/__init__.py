@@ -1,0 +1,1 @@
+"""Deriving labels from a task definition, and keeping them current in a MEDS directory."""

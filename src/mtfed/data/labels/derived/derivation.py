@@ -1,0 +1,124 @@
+"""Writing the labels of some definitions, in one pass over the event files that have changed."""
+
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from mtfed.data.labels.derived.parts import PartReader, compute_reading_key, list_parts
+from mtfed.data.labels.derived.predicates import CodeFilter
+from mtfed.data.labels.derived.records import (
+    DerivationRecord,
+    PartRecord,
+    has_own_labels,
+    list_derived_tasks,
+    read_derivation,
+)
+from mtfed.data.labels.derived.task_labels import TaskLabels
+from mtfed.data.legacy import migrate_directory
+from mtfed.data.meds import directory as layout
+from mtfed.data.store.updates import Update, stage_update
+from mtfed.protocol.errors import DataError
+from mtfed.protocol.task_definitions.documents import hash_definition
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+
+_LOCK_TIMEOUT_SECONDS = 20.0
+
+Results = dict[str, DerivationRecord | DataError]
+"""By task. A task with an error keeps its earlier labels."""
+
+
+def refresh_labels(
+    directory: Path, report_progress: ProgressCallback = ignore_progress, *, isolates_subjects: bool = False
+) -> Results:
+    """Derive each task that has a stored definition again. One whose subjects were isolated keeps that."""
+    records = {
+        task: record for task in list_derived_tasks(directory) if (record := read_derivation(directory, task))
+    }
+    results: Results = {}
+    for is_isolated in (False, True):
+        texts = {
+            task: item.definition
+            for task, item in records.items()
+            if (item.isolates_subjects or isolates_subjects) == is_isolated
+        }
+        results |= derive_labels(
+            directory, texts, isolates_subjects=is_isolated, report_progress=report_progress
+        )
+    return results
+
+
+def derive_labels(
+    directory: Path,
+    definitions: Mapping[str, str],
+    *,
+    isolates_subjects: bool = False,
+    report_progress: ProgressCallback = ignore_progress,
+) -> Results:
+    """`definitions` has each task's canonical text. If all labels are current, it takes no lock."""
+    if not definitions:
+        return {}
+    if own_tasks := [task for task in definitions if has_own_labels(directory, task)]:
+        raise DataError(
+            f"{directory} has its own labels of task {own_tasks[0]}; move labels/{own_tasks[0]} away to "
+            "derive them instead"
+        )
+    tasks = _list_derivations(directory, definitions, isolates_subjects)
+    if any(task.is_outdated for task in tasks):
+        migrate_directory(directory)
+        with stage_update(directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS) as update:
+            tasks = _list_derivations(directory, definitions, isolates_subjects)
+            outdated = [task for task in tasks if task.is_outdated]
+            _derive_tasks(
+                update, outdated, PartReader(update, isolates_subjects=isolates_subjects), report_progress
+            )
+    return {task.name: task.error or task.record for task in tasks}
+
+
+def _list_derivations(
+    directory: Path, definitions: Mapping[str, str], isolates_subjects: bool
+) -> list[TaskLabels]:
+    fingerprint = layout.compute_files_fingerprint(directory, layout.list_event_files(directory))
+    record = DerivationRecord(
+        hash="",
+        definition="",
+        isolates_subjects=isolates_subjects,
+        reading_key=compute_reading_key(directory),
+        events_fingerprint=fingerprint,
+        data_end=None,
+        parts={},
+    )
+    return [
+        TaskLabels(directory, task, replace(record, hash=hash_definition(text), definition=text, parts={}))
+        for task, text in definitions.items()
+    ]
+
+
+def _derive_tasks(
+    update: Update, tasks: list[TaskLabels], reader: PartReader, report_progress: ProgressCallback
+) -> None:
+    parts, future_time = list_parts(update), datetime.now() + timedelta(days=1)
+    last_times: dict[str, datetime | None] = dict.fromkeys(parts)
+    if censored := [task for task in tasks if task.needs_data_end]:
+        known = {key: part.last_time for task in censored for key, part in task.record.parts.items()}
+        for key, part in parts.items():
+            last_times[key] = known[key] if key in known else reader.find_last_time(part.paths, future_time)
+    for task in tasks:
+        task.select_parts(last_times)
+    codes = CodeFilter((task.definition for task in tasks), reader.mapping)
+    keys = [key for key in parts if any(key not in task.record.parts for task in tasks)]
+    for index, key in enumerate(keys):
+        pending = [task for task in tasks if key not in task.record.parts]
+        for task in pending:
+            last_time = last_times[key] if task.needs_data_end else None
+            task.record.parts[key] = PartRecord(file_index=parts[key].file_index, last_time=last_time)
+        for events in reader.iterate_events(parts[key].paths, codes):
+            for task in (task for task in pending if not task.error):
+                try:
+                    task.add_events(key, events, future_time)
+                except DataError as error:
+                    task.error = error
+        report_progress("Deriving labels", index + 1, len(keys))
+    for task in (task for task in tasks if not task.error):
+        task.stage_files(update, parts, reader.zone)

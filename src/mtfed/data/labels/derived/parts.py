@@ -1,0 +1,116 @@
+"""Reading the events for a derivation, in parts that have all rows of their subjects."""
+
+import functools
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import NamedTuple
+
+import polars as pl
+from msgspec.structs import replace
+
+from mtfed.data.labels.derived.predicates import CodeFilter
+from mtfed.data.meds import directory as layout
+from mtfed.data.meds.events import TimeZoneCheck, group_subjects, iterate_file_events
+from mtfed.data.meds.parquet import ParquetReader
+from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
+from mtfed.data.meds.reader import MedsReader
+from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.rules.calendar import is_maximum_date
+from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.selection import read_directory_rules
+from mtfed.data.store.shards import ShardSet
+from mtfed.data.store.updates import Update
+from mtfed.data.store.versions import VERSIONS_COLUMN
+from mtfed.protocol.base import Digest, encode, hash_bytes
+
+_KEY_LENGTH = 16
+_PARTS_PER_FILE = 32
+"""A site opens every label file at each load."""
+
+
+def compute_reading_key(directory: Path) -> Digest:
+    """Hash what decides the reading of unchanged events. An import's proposals apply to its own rows."""
+    rules = read_directory_rules(directory)
+    proposals = [replace(item, label_codes={}) for item in rules.proposed if not item.batch]
+    zones = sorted({name for item in rules.proposed for name in item.time_zones})
+    paths = (directory / name for name in (layout.MAPPING_FILE, layout.METADATA_FILE))
+    return hash_bytes(
+        encode([rules.stated, proposals, zones, [path.read_bytes() for path in paths if path.exists()]])
+    )
+
+
+class Part(NamedTuple):
+    paths: list[Path]
+    subject_ids: pl.Series | None
+    """None for the only part."""
+    file_index: int
+
+
+def list_parts(update: Update) -> dict[str, Part]:
+    """Return the parts by their files' fingerprint. Each file is one, unless some files share a subject."""
+    paths = layout.list_event_files(update.directory)
+    parts = [Part(paths, None, 0)]
+    if len(paths) > 1 and all(path.name != DELTA_LOG_DIRECTORY for path in paths):
+        shards = ShardSet(update, layout.EVENTS_DIRECTORY, is_read_only=True)
+        shards.write_index()
+        if shards.index["subject_id"].is_unique().all():
+            tables = shards.index.partition_by("name", as_dict=True)
+            names = sorted((name for (name,) in tables), key=lambda name: (len(name), name))
+            parts = [
+                Part([update.directory / name], tables[name,]["subject_id"], index // _PARTS_PER_FILE)
+                for index, name in enumerate(names)
+            ]
+    return {
+        layout.compute_files_fingerprint(update.directory, part.paths)[:_KEY_LENGTH]: part for part in parts
+    }
+
+
+class PartReader:
+    def __init__(self, update: Update, *, isolates_subjects: bool) -> None:
+        self._reader = MedsReader(update.directory, ReadPolicy(isolates_subjects=isolates_subjects))
+        self._temporary_directory, self._zone_check = update.scratch_directory, TimeZoneCheck()
+        self.mapping = self._reader.mapping
+
+    @functools.cached_property
+    def zone(self) -> str | None:
+        """The zone of the labels' times, which must have one if the events' times do."""
+        return "UTC" if any(file.get_zone("time") for file in self._reader.event_files) else None
+
+    @functools.cached_property
+    def _rules(self) -> ReadRules:
+        """A code that is no feature because it holds a task's labels is still an event."""
+        rules, is_isolated = self._reader.rules, self._reader.policy.isolates_subjects
+        proposals = tuple(replace(item, label_codes={}) for item in rules.proposed)
+        rules = replace(rules, stated=replace(rules.stated, label_codes={}), proposed=proposals)
+        return ReadRules(rules, self.mapping, None, trusts_exact_times=not is_isolated)
+
+    def find_last_time(self, paths: Sequence[Path], future_time: datetime) -> datetime | None:
+        """Where subjects are isolated, no event may decide it, so it is the files' modification time."""
+        if self._reader.policy.isolates_subjects:
+            seconds = max(path.stat().st_mtime for path in paths if path.exists())
+            return datetime.fromtimestamp(seconds, UTC).replace(tzinfo=None)
+        columns = (
+            self._zone_check.convert_times(file, batch["time"])
+            for file in map(ParquetReader, paths)
+            for batch in file.iterate_batches(["time"])
+        )
+        last_times = (column.filter(column <= future_time).max() for column in columns)
+        return max((time for time in last_times if isinstance(time, datetime)), default=None)
+
+    def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[pl.DataFrame]:
+        """Yield sorted frames of the current results, each at the time at which it took place."""
+        files, reader = list(map(ParquetReader, paths)), self._reader
+        batches = (
+            codes.filter_events(batch).drop("known_time", VERSIONS_COLUMN, strict=False)
+            for file in files
+            for batch in iterate_file_events(
+                file, self._zone_check, reader.modifier_columns, reader.rules.stated.ignored_columns
+            )
+        )
+        for events in filter(len, group_subjects(files, batches, self._temporary_directory)):
+            yield (
+                normalize_events(events, self._rules)
+                .remove(is_maximum_date(pl.col("time")))
+                .sort("subject_id", "time")
+            )

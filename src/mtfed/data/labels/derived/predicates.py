@@ -1,0 +1,130 @@
+"""Finding the events of a definition's predicates, by their codes after the site's mapping."""
+
+import itertools
+from collections.abc import Iterable
+from datetime import timedelta
+
+import polars as pl
+
+from mtfed.data.rules.codes import get_stated_unit
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.vocabulary import normalize_spelling
+from mtfed.protocol.errors import DataError
+from mtfed.protocol.task_definitions.records import (
+    SPECIAL_PREDICATES,
+    BaselineChange,
+    Predicate,
+    TaskDefinition,
+)
+from mtfed.protocol.task_definitions.syntax import parse_duration
+
+_VALUE = pl.col("numeric_value")
+_TOLERANCE = 1e-6
+"""Values are float32, in which 1.3 - 1.0 is below 0.3."""
+
+
+def select_codes(predicate: Predicate, codes: pl.Series) -> pl.Series:
+    """A listed code has any of its spellings. A regular expression may match any part of a code."""
+    if isinstance(selector := predicate.code, str) or selector is None or not selector.regex:
+        keys = set(map(normalize_spelling, _list_codes(predicate)))
+        return pl.Series([code for code in codes if normalize_spelling(code) in keys], dtype=pl.String)
+    try:
+        return codes.filter(codes.str.contains(selector.regex))
+    except pl.exceptions.ComputeError as error:
+        raise DataError(f"cannot use the regular expression {selector.regex!r}: {error}") from error
+
+
+def _list_codes(predicate: Predicate) -> tuple[str, ...]:
+    return (predicate.code,) if isinstance(predicate.code, str) else getattr(predicate.code, "any", ())
+
+
+def needs_all_events(definition: TaskDefinition) -> bool:
+    """Decide whether the times of events that no predicate has can change a label."""
+    boundaries = [item for _, item in definition.iterate_boundaries() if item]
+    looks_back = any(item.is_backward or item.offset < timedelta() for item in boundaries)
+    for name, window in definition.windows.items():
+        is_start_used = any(item.reference == f"{name}.start" for item in boundaries) or looks_back
+        is_start_used |= window.index_timestamp == "start" or bool(window.label) or not window.start_inclusive
+        if window.end is None or (window.start is None and is_start_used):
+            return True
+    return not set(SPECIAL_PREDICATES).isdisjoint(definition.list_used_predicates())
+
+
+class CodeFilter:
+    """Keeps the stored events that some definitions may need, so that only those are normalized."""
+
+    def __init__(self, definitions: Iterable[TaskDefinition], mapping: CodeMapping) -> None:
+        self._predicates, self._keeps_all = list[Predicate](), False
+        for definition in definitions:
+            self._predicates += [*definition.predicates.values(), *definition.patient_demographics.values()]
+            self._keeps_all |= needs_all_events(definition)
+        # A result or a specimen extends a stored code: SEX with F is SEX//F.
+        listed = [code for predicate in self._predicates for code in _list_codes(predicate)]
+        targets = pl.Series([rule.code for rule in mapping.list_rules() if rule.code], dtype=pl.String)
+        used_targets = self._select_codes(targets)
+        listed += [
+            local_code
+            for rules in mapping.rules.values()
+            for local_code, rule in rules.items()
+            if rule.code in used_targets
+        ]
+        self._keys = {normalize_spelling(prefix) for code in listed for prefix in _list_prefixes(code)}
+        self._mapping, self._seen_codes, self._used_codes = mapping, set[str](), list[str]()
+
+    def filter_events(self, events: pl.DataFrame) -> pl.DataFrame:
+        if self._keeps_all:
+            return events
+        if new_codes := set(events["code"].unique().to_list()) - self._seen_codes:
+            self._seen_codes |= new_codes
+            names = {code: self._mapping.get_mapped_code(code) for code in new_codes}
+            used = self._select_codes(pl.Series(list(names.values()), dtype=pl.String))
+            self._used_codes += [
+                code
+                for code, name in names.items()
+                if name in used or not self._keys.isdisjoint(map(normalize_spelling, (code, name)))
+            ]
+        return events.filter(pl.col("code").is_in(self._used_codes))
+
+    def _select_codes(self, codes: pl.Series) -> set[str]:
+        return {code for predicate in self._predicates for code in select_codes(predicate, codes)}
+
+
+def _list_prefixes(code: str) -> Iterable[str]:
+    return itertools.accumulate(code.split("//"), lambda prefix, part: f"{prefix}//{part}")
+
+
+def select_events(name: str, predicate: Predicate, events: pl.DataFrame) -> pl.DataFrame:
+    """`events` are normalized, have the predicate's codes, and are sorted by subject and time."""
+    if predicate.unit:
+        _check_units(name, predicate.unit, events)
+    if (limit := predicate.value_min) is not None:
+        bound = pl.lit(limit, pl.Float32)
+        events = events.filter(_VALUE.ge(bound) if predicate.value_min_inclusive else _VALUE.gt(bound))
+    if (limit := predicate.value_max) is not None:
+        bound = pl.lit(limit, pl.Float32)
+        events = events.filter(_VALUE.le(bound) if predicate.value_max_inclusive else _VALUE.lt(bound))
+    if change := predicate.change_from_baseline:
+        events = _select_changes(events.drop_nulls(["time", "numeric_value"]), change)
+    return events
+
+
+def _select_changes(events: pl.DataFrame, change: BaselineChange) -> pl.DataFrame:
+    if not events.height:
+        return events
+    sign = -1 if change.is_fall else 1
+    value = sign * _VALUE.cast(pl.Float64)
+    baseline = value.rolling_min_by("time", parse_duration(change.window), closed="left").over("subject_id")
+    threshold = baseline * change.ratio if change.ratio else baseline + abs(change.difference or 0)
+    return events.filter(value + _TOLERANCE * value.abs() >= threshold)
+
+
+def _check_units(name: str, expected_unit: str, events: pl.DataFrame) -> None:
+    for code, unit in events.drop_nulls("numeric_value").select("code", "unit").unique().rows():
+        if not (stated := get_stated_unit(unit)) or normalize_unit(stated) == normalize_unit(expected_unit):
+            continue
+        if not is_equal_by_valence(name, stated, expected_unit, mean=None, reference_scaling=(1, 1)):
+            raise DataError(
+                f"the predicate {name!r} needs {expected_unit!r}, but code {code!r} has results in "
+                f"{stated!r}; convert or discard them in metadata/code_mapping.csv"
+            )

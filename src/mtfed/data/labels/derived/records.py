@@ -1,0 +1,84 @@
+"""`labels/<task>/definition.json`: which definition a task's labels come from, and from which events."""
+
+import functools
+from datetime import datetime
+from pathlib import Path
+from typing import Literal
+
+from mtfed.data.meds.directory import find_task_directory, list_label_files, list_task_directories
+from mtfed.data.store.batches import read_record
+from mtfed.protocol.base import Count, Digest, Struct
+from mtfed.protocol.task_definitions.documents import decode_definition
+from mtfed.protocol.task_definitions.syntax import parse_expression
+
+DEFINITION_FILE = "definition.json"
+
+
+class PartRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The result for some event files that have all rows of their subjects."""
+
+    label_count: Count = 0
+    positive_count: Count = 0
+    """The labels other than 0 or false."""
+    file_index: Count = 0
+    """The label file that has them."""
+    found_predicates: tuple[str, ...] = ()
+    last_time: datetime | None = None
+    """That of the last event that is not in the future, if the definition needs it."""
+    is_open: bool = False
+    """Whether a later end of the data would change a label."""
+
+
+class DerivationRecord(Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    hash: Digest
+    definition: str
+    isolates_subjects: bool
+    """Whether no subject's rows have affected another's labels, which a privacy budget requires."""
+    reading_key: Digest
+    """It hashes the rules and the mapping."""
+    events_fingerprint: Digest
+    data_end: datetime | None
+    parts: dict[str, PartRecord]
+    """By the fingerprint of the part's event files."""
+
+    @property
+    def label_count(self) -> int:
+        return sum(part.label_count for part in self.parts.values())
+
+    @property
+    def positive_count(self) -> int:
+        return sum(part.positive_count for part in self.parts.values())
+
+    def list_absent_predicates(self) -> list[str]:
+        """List the predicates with a `code` that no event has."""
+        predicates = decode_definition(self.definition).predicates
+        found = {name for part in self.parts.values() for name in part.found_predicates}
+        return sorted(name for name, item in predicates.items() if item.code and name not in found)
+
+    def has_impossible_outcome(self) -> bool:
+        """Decide whether the codes that the label depends on are absent, so that every label is negative."""
+        definition, absent = decode_definition(self.definition), self.list_absent_predicates()
+
+        @functools.cache
+        def is_possible(name: str) -> bool:
+            if not (item := definition.predicates.get(name)) or not item.expr:
+                return name not in absent
+            operator, inputs = parse_expression(item.expr)
+            return (all if operator == "and" else any)(map(is_possible, inputs))
+
+        names = definition.get_label_window()[1].list_label_predicates()
+        return bool(names) and not any(map(is_possible, names))
+
+
+def read_derivation(directory: Path, task: str) -> DerivationRecord | None:
+    return read_record(find_task_directory(directory, task) / DEFINITION_FILE, DerivationRecord)
+
+
+def list_derived_tasks(directory: Path) -> list[str]:
+    return [path.name for path in list_task_directories(directory) if (path / DEFINITION_FILE).exists()]
+
+
+def has_own_labels(directory: Path, task: str) -> bool:
+    is_derived = (find_task_directory(directory, task) / DEFINITION_FILE).exists()
+    return not is_derived and bool(list_label_files(directory, task))

@@ -1,0 +1,31 @@
+# NOT CLINICALLY VALIDATED. Have a clinician review this template before you use it.
+# type = "binary"
+description: >
+  Death in hospital, predicted 24 hours after admission. A death within 24 hours of the discharge counts,
+  because many records have only the date of a death, which ends after the discharge.
+predicates:
+  admission: {code: {regex: ^HOSPITAL_ADMISSION}}
+  discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
+  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  discharge_or_death: {expr: "or(discharge, death)"}
+trigger: admission
+windows:
+  input:
+    start: trigger
+    end: start + 24h
+    start_inclusive: false
+    end_inclusive: true
+    has:
+      discharge_or_death: (None, 0)
+    index_timestamp: end
+  stay:
+    start: input.end
+    end: start -> discharge_or_death
+    start_inclusive: false
+    end_inclusive: true
+  outcome:
+    start: input.end
+    end: stay.end + 24h
+    start_inclusive: false
+    end_inclusive: true
+    label: death

@@ -1,0 +1,109 @@
+"""The predicates' counts at each time of some subjects. A query takes logarithmic time for each row."""
+
+from datetime import timedelta
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from mtfed.data.labels.derived.predicates import select_codes, select_events
+from mtfed.protocol.task_definitions.records import (
+    ANY_EVENT,
+    RECORD_END,
+    RECORD_START,
+    Predicate,
+    TaskDefinition,
+)
+from mtfed.protocol.task_definitions.syntax import parse_duration, parse_expression
+
+Integers = NDArray[np.int64]
+NEVER = 2**62
+"""The time of an event that a subject does not have. Adding a duration to it does not overflow."""
+
+
+def count_microseconds(duration: timedelta) -> int:
+    return duration // timedelta(microseconds=1)
+
+
+class Timeline:
+    """A subject is its index in `subject_ids`, and a time is in microseconds."""
+
+    def __init__(self, events: pl.DataFrame, definition: TaskDefinition) -> None:
+        """`events` are normalized, and sorted by subject and time."""
+        self._definition, self._codes = definition, events["code"].unique()
+        self.found_predicates: set[str] = set()
+        """The plain predicates whose codes have occurred, with any value."""
+        for name, predicate in definition.patient_demographics.items():
+            subject_ids = self._select_events(name, predicate, events).filter(pl.col("time").is_null())[
+                "subject_id"
+            ]
+            events = events.filter(pl.col("subject_id").is_in(subject_ids.implode()))
+        self._events = events.drop_nulls("time").with_columns(
+            subject=pl.col("subject_id").rle_id().cast(pl.Int64),
+            slot=pl.struct("subject_id", "time").rle_id(),
+        )
+        slots = self._events.filter(pl.col("slot").ne_missing(pl.col("slot").shift()))
+        self.subject_ids: Integers = slots["subject_id"].unique(maintain_order=True).to_numpy()
+        self.subjects: Integers = slots["subject"].to_numpy()
+        self.times: Integers = slots["time"].dt.epoch("us").to_numpy()
+        self._distinct_times = np.unique(self.times)
+        self._keys = self._compute_keys(self.subjects, self.times)
+        self._counts: dict[str, Integers] = {}
+
+    def get_counts(self, name: str) -> Integers:
+        """Return the number of the predicate's events at each of `times`."""
+        if name not in self._counts:
+            self._counts[name] = self._compute_counts(name).astype(np.int64)
+        return self._counts[name]
+
+    def count_events(self, name: str, subjects: Integers, starts: Integers, stops: Integers) -> Integers:
+        """Count the events from `starts`, and before `stops`."""
+        totals = np.concatenate([[0], np.cumsum(self.get_counts(name))])
+        counts: Integers = totals[self._locate(subjects, stops)] - totals[self._locate(subjects, starts)]
+        return np.maximum(counts, 0)
+
+    def find_next_times(self, name: str, subjects: Integers, starts: Integers) -> Integers:
+        """Return the time of the first event from `starts`, or `NEVER`."""
+        return self._find_times(name, subjects, starts, 0, NEVER)
+
+    def find_previous_times(self, name: str, subjects: Integers, stops: Integers) -> Integers:
+        """Return the time of the last event before `stops`, or `-NEVER`."""
+        return self._find_times(name, subjects, stops, -1, -NEVER)
+
+    def _find_times(
+        self, name: str, subjects: Integers, times: Integers, shift: int, default: int
+    ) -> Integers:
+        slots = np.flatnonzero(self.get_counts(name))
+        indexes = np.searchsorted(slots, self._locate(subjects, times)) + shift
+        is_found = np.append(self.subjects[slots], -1)[indexes] == subjects
+        return np.where(is_found, np.append(self.times[slots], default)[indexes], default)
+
+    def _compute_keys(self, subjects: Integers, times: Integers) -> Integers:
+        """A subject and the rank of a time fit in one integer, which a subject and a time do not."""
+        return subjects * (len(self._distinct_times) + 1) + np.searchsorted(self._distinct_times, times)
+
+    def _locate(self, subjects: Integers, times: Integers) -> Integers:
+        return np.searchsorted(self._keys, self._compute_keys(subjects, times))
+
+    def _select_events(self, name: str, predicate: Predicate, events: pl.DataFrame) -> pl.DataFrame:
+        if (codes := select_codes(predicate, self._codes)).len():
+            self.found_predicates.add(name)
+        return select_events(name, predicate, events.filter(pl.col("code").is_in(codes.implode())))
+
+    def _compute_counts(self, name: str) -> NDArray[np.integer | np.bool_]:
+        if name == ANY_EVENT:
+            return np.ones(len(self.times), np.int64)
+        if name in (RECORD_START, RECORD_END):
+            is_change = np.diff(self.subjects, prepend=-1, append=-1) != 0
+            return np.delete(is_change, -1 if name == RECORD_START else 0)
+        if not (predicate := self._definition.predicates[name]).expr:
+            slots = self._select_events(name, predicate, self._events)["slot"].to_numpy()
+            return np.bincount(slots, minlength=len(self.times))
+        operator, names = parse_expression(predicate.expr)
+        has_any: NDArray[np.bool_] = np.any([self.get_counts(item) for item in names], axis=0)
+        if operator == "or":
+            return has_any
+        starts = self.times - count_microseconds(parse_duration(predicate.within or "0s"))
+        counts = [self.count_events(item, self.subjects, starts, self.times + 1) for item in names]
+        has_all: NDArray[np.bool_] = np.all(counts, axis=0)
+        return has_any & has_all
