@@ -45,6 +45,10 @@ states with two elections, or 805,821 with three. It finds one without each of f
 the deletion at a return, the deletion at a cold start, and step 5. It has three replicas, one drain and no blobs. Blobs need no
 new rule: each is on a majority, of which at least one replica remains.
 
+`python -m tests.storage.stress --has-drains --fault-count 120` with real etcd lost none of 3,157 writes with three replicas (seed 1,
+21 drains, 22 rollbacks), and none of 5,994 with five (seed 2, 27 drains, 28 rollbacks). The first run with five timed out through
+an error of the injector, which took a terminating replica for ready and never restarted it.
+
 Found while writing it:
 
 | By | Fault | Fix |

@@ -15,6 +15,7 @@ from tests.cluster.scenarios import (
 async def test_the_outage_of_a_region_and_its_replica_refuses_no_round(tmp_path):
     report = await run_without_violation(read_scenario("region_outage"), tmp_path, ENDLESS_CYCLE)
     assert [len(fault.targets) for fault in report.faults] == [5] * 4
+    assert all(fault.longest_gap_seconds > 0 for fault in report.faults)
 
 
 async def test_restarts_while_a_replica_is_drained_change_no_version(tmp_path):

@@ -64,6 +64,8 @@ class FaultResult(Struct, frozen=True, kw_only=True):
     started_at_seconds: float
     recovery_seconds: float
     """From the end of the fault until its replicas served again."""
+    longest_gap_seconds: float | None = None
+    """The longest wait for a version, from the fault's start to the last version during it, or the next."""
     detail: str
 
 

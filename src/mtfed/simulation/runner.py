@@ -240,7 +240,9 @@ class _Run:
             phase_seconds=self._phase_seconds,
             sync_seconds=timeline.summarize_sync_times(),
             inclusion_fraction=included_count / eligible_count if eligible_count else None,
-            faults=summarize_faults(injector.injections, start_time=injector.start_time),
+            faults=summarize_faults(
+                injector.injections, start_time=injector.start_time, commit_times=timeline.list_commit_times()
+            ),
             rounds=timeline.summarize_rounds(),
             sites=sites,
             resources=self._resource_samples,

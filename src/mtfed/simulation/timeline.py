@@ -1,6 +1,7 @@
 """Calculating the figures of the report from the history."""
 
 import bisect
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
@@ -105,6 +106,12 @@ class Timeline:
             for result in self._observation.rounds[1:]
         ]
 
+    def list_commit_times(self) -> list[float]:
+        """A leader that fails at its commit may not record the time."""
+        rounds = (result.round_number for result in self._observation.rounds if result.version)
+        times = (self._step_times[Failpoint.COMMIT_WRITTEN, round_number] for round_number in rounds)
+        return sorted(min(replica_times.values()) for replica_times in times if replica_times)
+
     def summarize_site(
         self, name: str, *, site_class: str | None, resources: SiteSample | None
     ) -> SiteResult:
@@ -144,7 +151,14 @@ class Timeline:
         )
 
 
-def summarize_faults(injections: Sequence[Injection], *, start_time: float) -> list[FaultResult]:
+def summarize_faults(
+    injections: Sequence[Injection], *, start_time: float, commit_times: Sequence[float]
+) -> list[FaultResult]:
+    def measure_longest_gap(started_at: float, ended_at: float) -> float | None:
+        first_index, last_index = (bisect.bisect(commit_times, time) for time in (started_at, ended_at))
+        times = [started_at, *commit_times[first_index : max(last_index, first_index + 1)]]
+        return max((round(end - start, 3) for start, end in itertools.pairwise(times)), default=None)
+
     return [
         FaultResult(
             kind=injection.fault.kind,
@@ -153,6 +167,7 @@ def summarize_faults(injections: Sequence[Injection], *, start_time: float) -> l
             round_number=injection.round_number,
             started_at_seconds=round(injection.started_at - start_time, 3),
             recovery_seconds=round((injection.recovered_at or 0) - (injection.ended_at or 0), 3),
+            longest_gap_seconds=measure_longest_gap(injection.started_at, injection.ended_at or math.inf),
             detail=injection.detail,
         )
         for injection in injections
