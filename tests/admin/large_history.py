@@ -106,6 +106,9 @@ class LargeHistory:
             ),
         )
 
+    async def create_card_page(self, version):
+        raise AssertionError("no version has an evaluation")
+
     async def get_highlights(self):
         best = BestVersion(version=BEST_VERSION, score=0.9, summary=replace(VALIDATION, auroc=0.9))
         return Highlights(

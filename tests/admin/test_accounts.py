@@ -130,7 +130,7 @@ async def test_accounts_and_history_survive_a_failover_and_a_restore(start_clust
         ("admin", "added user leaver as approver"),
         ("李 Wei", "invited a, b"),
         ("李 Wei", "revoked site a"),
-        ("李 Wei", "applied the settings, which changed last_version from None to 7"),
+        ("李 Wei", "applied the settings, which changed last_version from 1000000000 to 7"),
     ]
     assert [change["reason"] for change in history] == ["new", "new", "", REASON, ""]
     assert "<b>[red]</b>" in await run_command("admin", "history", "--user", "李 Wei")

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.admin.archive import Archive
@@ -99,4 +100,4 @@ def _check_summaries(
 def _keep_exact_fields(manifest: Manifest) -> Manifest:
     """Clear the fields whose last bits depend on the CPU's `exp`, `log` and vectorized sums."""
     heads = {task: replace(head, metrics={}, parent_validation=None) for task, head in manifest.heads.items()}
-    return replace(manifest, heads=heads, learning_state={})
+    return replace(manifest, heads=heads, learning_state={}, evaluation=UNSET)

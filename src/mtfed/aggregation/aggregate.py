@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
+from mtfed.aggregation.evaluation import record_evaluation
 from mtfed.aggregation.label_votes import count_label_votes
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.codec import Model, Vector, apply_step, hash_model
@@ -130,6 +131,7 @@ def aggregate_round(
         heads={task: _create_head_record(sealed, release, step, model, task) for task in task_sites},
         learning_state=_complete_state(sealed, release, model, state),
     )
+    manifest = record_evaluation(manifest, parent_manifest, plan, sums)
     return Aggregate(manifest=manifest, step=step.data, model=model, optimizer_state=step.optimizer_state)
 
 

@@ -51,6 +51,7 @@ def migrate_version(
         is_optimizer_reset=False,
         updates=(),
         answers=UNSET,
+        evaluation=UNSET,
         is_forgetting=UNSET,
         heads={
             task: replace(

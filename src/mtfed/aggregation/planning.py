@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from mtfed.aggregation.evaluation import add_evaluation_fields, select_pending_request
 from mtfed.aggregation.label_votes import LabelVoting
 from mtfed.aggregation.protection import (
     SitePolicy,
@@ -31,6 +32,7 @@ from mtfed.learning.weights import (
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
@@ -136,6 +138,7 @@ def plan_round(
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     forgetting_count: int = 0,
+    evaluation: EvaluationRequest | None = None,
     key_holders: KeyHolders | None = None,
     site_policies: Mapping[str, SitePolicy] = {},
     offline_sites: Collection[str] = (),
@@ -173,6 +176,8 @@ def plan_round(
     )
     directive = voting.add_checks(learner.plan_training(base_state, context), base, context.exact_tasks)
     code = None
+    if evaluation := select_pending_request(evaluation, base):
+        directive = add_evaluation_fields(directive, settings.tasks)
     if directive.trains_encoder:
         measured_rms = directive.state.expected_rms if settings.training == base.settings.training else ()
         code = plan_code(
@@ -203,6 +208,7 @@ def plan_round(
             settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
         ),
         untrained_tasks=list_idle_tasks(base, directive.state),
+        evaluation=evaluation,
         is_follow_up=bool(base.is_encoder_sum_wrapped)
         or previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
         is_last_round_unread=previous_refusal in _UNANSWERED_REASONS

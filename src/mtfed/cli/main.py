@@ -17,6 +17,7 @@ from mtfed.cli import (
     data_changes,
     data_import,
     data_labels,
+    evaluation,
     history,
     load,
     model,
@@ -41,6 +42,7 @@ app.add_typer(simulation.app)
 app.command("init")(admin.initialize_federation)
 app.add_typer(coordinator.app, name="coordinator")
 admin.app.add_typer(accounts.app, name="user")
+admin.app.command("evaluate")(evaluation.evaluate_tag)
 admin.app.command("history")(accounts.show_history)
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
@@ -55,6 +57,7 @@ app.add_typer(load.app, name="load")
 app.command("status")(status.show_status)
 app.command("versions")(versions.show_versions)
 app.command("audit")(history.audit_history)
+app.command("report")(evaluation.write_report)
 app.command("export")(history.export_version)
 app.command("evaluate")(model.evaluate_export)
 app.command("predict")(model.write_predictions)

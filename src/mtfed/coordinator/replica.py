@@ -263,7 +263,7 @@ class _Replica:
             ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, status),
-                authorize=functools.partial(access.confirm_request, role=Role.VIEWER),
+                authorize=lambda request: access.confirm_request(request, Role.VIEWER),
             ),
         ]
 

@@ -72,6 +72,13 @@ class ApplyModelRequest(Struct, frozen=True, kw_only=True):
     """The step. If it is empty, the model keeps its specification."""
 
 
+class EvaluateRequest(Struct, frozen=True, kw_only=True):
+    """It replaces any request that no round has handled."""
+
+    version: Count
+    """It must have a tag, because sites keep only those versions."""
+
+
 class RoundsRequest(Struct, frozen=True, kw_only=True):
     first_round: Count
     round_count: Annotated[int, Meta(ge=1, le=MAXIMUM_ROUND_COUNT)]
@@ -236,6 +243,9 @@ INVITE = CommandEndpoint("/v1/admin/invite", InviteRequest, role=Role.OPERATOR)
 REVOKE = CommandEndpoint("/v1/admin/revoke", RevokeRequest, role=Role.OPERATOR)
 PAUSE = CommandEndpoint("/v1/admin/pause", PauseRequest, role=Role.OPERATOR)
 RETRAIN = CommandEndpoint("/v1/admin/retrain", Empty, role=Role.OPERATOR)
+EVALUATE = CommandEndpoint(
+    "/v1/admin/evaluate", EvaluateRequest, role=Role.OPERATOR, other_roles=(Role.APPROVER,)
+)
 APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest, role=Role.OPERATOR)
 EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty, role=Role.OPERATOR)
 """Withdraws the label counts of the members that cannot take part, until they register again."""

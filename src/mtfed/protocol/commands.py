@@ -58,6 +58,7 @@ class CommandResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """At the time of the response, and so after the change. A restore compares it with the backup's."""
     excluded_sites: tuple[Name, ...] = ()
     former_tag_version: Count | None = None
+    evaluation_number: Count = 0
     has_dropped_migration: bool = False
     """Whether the command has replaced or cancelled a pending migration."""
 

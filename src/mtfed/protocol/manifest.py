@@ -6,6 +6,7 @@ from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.evaluation import Evaluation, EvaluationIndex
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import MetricSummary, ValidationSummary
@@ -104,6 +105,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """The learner's versioned state. Only `mtfed.learning` interprets it."""
     specification: SpecificationReference | UnsetType = UNSET
     """It is unset while the model has the specification of version 0."""
+    evaluation: Evaluation | UnsetType = UNSET
+    """The counts that the sites sent for `admin evaluate` in this round."""
+    evaluations: EvaluationIndex | UnsetType = UNSET
     answers: tuple[Receipt, ...] | UnsetType = UNSET
     """In a masked round, the receipts of the two key holders' answers that removed the masks."""
     is_forgetting: bool | UnsetType = UNSET
@@ -114,6 +118,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     @property
     def specification_version(self) -> int:
         return 0 if self.specification is UNSET else self.specification.version
+
+    @property
+    def evaluation_index(self) -> EvaluationIndex:
+        return self.evaluations or EvaluationIndex()
 
     @property
     def is_migration(self) -> bool:

@@ -21,3 +21,9 @@ class Role(enum.StrEnum):
 @dataclass(frozen=True)
 class AdminEndpoint(Endpoint[RequestT, ResponseT]):
     role: Role = field(kw_only=True)
+    other_roles: tuple[Role, ...] = field(kw_only=True, default=())
+    """Further roles that may call it."""
+
+    @property
+    def roles(self) -> tuple[Role, ...]:
+        return self.role, *self.other_roles

@@ -18,6 +18,7 @@ from mtfed.protocol.base import (
 )
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, UnavailableError
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
@@ -92,6 +93,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     trains_only_inputs: bool = False
     """Whether every site trains only `INPUT_TENSOR`, because the other tensors' sum would be one site's."""
     masking: MaskingTerms | None = None
+    evaluation: EvaluationRequest | None = None
     is_follow_up: bool = False
     """Whether the last round had a sum or an update out of range. Only then is such a site suspended."""
     is_last_round_unread: bool = False
@@ -140,6 +142,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     target_seconds: Positive | None = None
     """At continuous pace, the time in which the site should download, train and upload."""
     masking: MaskingTerms | None = None
+    evaluated_version: Count | None = None
+    """The tagged version for which each task's segment has the counts of `admin evaluate`."""
 
 
 class Update(Struct, frozen=True, kw_only=True):

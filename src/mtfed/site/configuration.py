@@ -24,6 +24,8 @@ class Policy(Struct, frozen=True, kw_only=True):
     class_minimum_scope: Literal["alliance", "site"] = "alliance"
     """With "alliance", the classes of a masked round need the minimum only in the sum over its sites."""
     reports_metrics: bool = True
+    allows_evaluation: bool = True
+    """Whether `admin evaluate` gets noisy counts of the held-out subjects. It needs `reports_metrics`."""
     permitted_encoder: str | tuple[str, ...] | None = None
     """The only "package.module:factory" that the site imports. A list prepares for a change of encoder."""
     privacy_budget: PrivacyBudget | None = None

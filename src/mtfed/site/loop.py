@@ -43,6 +43,8 @@ from mtfed.storage.files import lock_directory
 
 _TOLERATED_FAILURE_COUNT = 2
 """Rounds keep waiting for a site after this many consecutive failures of unknown cause."""
+_TAG_WAIT_SECONDS = 25.0
+"""A longer download would count as stalled."""
 _LOAD_RETRY_FACTOR = 4
 """A failed load of the data is retried after this multiple of the time that it took."""
 _ERROR_CHECK_SECONDS = 1.0
@@ -267,6 +269,11 @@ class _SiteLoop:
     async def _answer_assignment(
         self, federation: FederationResponse, assignment: Assignment, deadline: float
     ) -> None:
+        if assignment.evaluated_version is not None:
+            self._progress.enter_phase(Phase.DOWNLOADING, "the download of the version to evaluate")
+            await self._retainer.wait_for_tagged_versions(
+                min(assignment.seconds_remaining / 4, _TAG_WAIT_SECONDS)
+            )
         try:
             trainer = await self._prepare_trainer(federation)
             await self._masking_guard.check_assignment(assignment, trainer.configuration.policy)

@@ -27,6 +27,7 @@ from mtfed.protocol.base import (
 )
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.commands import CommandId, CommandResult, LogPosition
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.manifest_header import ManifestTree
@@ -100,6 +101,8 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     """Raised by each `admin retrain`. A round that finds another value in its cycle starts a new cycle."""
     forgetting_count: Count = 0
     """The same for `admin revoke --forget`."""
+    evaluation: EvaluationRequest | UnsetType = UNSET
+    """The last `admin evaluate`."""
 
     def hash_tasks(self) -> Digest:
         """Return `PollResponse.tasks_hash`. It covers `added_tasks`, which a site must fetch too."""

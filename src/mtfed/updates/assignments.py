@@ -74,5 +74,6 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         clip_factor=plan.settings.aggregation.clip_factor,
         target_seconds=compute_target_seconds(plan) if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
+        evaluated_version=plan.evaluation.version if plan.evaluation else None,
         directive=DEFAULT_LEARNER.direct_site(plan, directive),
     )

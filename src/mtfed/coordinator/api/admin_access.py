@@ -24,27 +24,28 @@ class AdminAccess:
     _view: ClusterView
     _credentials: Credentials
 
-    def authorize_request(self, request: web.Request, role: Role) -> Author:
-        """Return the author of `request`, or raise unless the view has its token with `role`."""
+    def authorize_request(self, request: web.Request, *roles: Role) -> Author:
+        """Return the author of `request`, or raise unless the view has its token with one of `roles`."""
         self._health.require_ready()  # Otherwise the replica may not know the current tokens.
         user, user_role = self._identify_user(request)
-        if not user_role.permits_role(role):
+        if not any(map(user_role.permits_role, roles)):
             raise RequestError(
-                ErrorCode.FORBIDDEN, f"this needs the role {role}, and user {user} has the role {user_role}"
+                ErrorCode.FORBIDDEN,
+                f"this needs the role {' or '.join(roles)}, and user {user} has the role {user_role}",
             )
         reason = urllib.parse.unquote(request.headers.get(REASON_HEADER, "").encode(errors="replace"))
         if len(reason) > MAXIMUM_REASON_LENGTH:
             raise RequestError(ErrorCode.TOO_LARGE, f"the reason exceeds {MAXIMUM_REASON_LENGTH} characters")
         return Author(user=user, role=user_role, reason=reason)
 
-    async def confirm_request(self, request: web.Request, role: Role) -> Author:
+    async def confirm_request(self, request: web.Request, *roles: Role) -> Author:
         """Like `authorize_request`, with every rotation and revocation that preceded the request.
 
         A replica that was just cut off is ready, but may lack one.
         """
         with self._health.translate_store_errors():
             await self._view.synchronize_revision()
-        return self.authorize_request(request, role)
+        return self.authorize_request(request, *roles)
 
     def create_query_route(
         self,
@@ -64,10 +65,10 @@ class AdminAccess:
 
         async def handle_request(request: web.Request) -> web.Response:
             serving.check_protocol_version(request)
-            await self.confirm_request(request, endpoint.role)
+            await self.confirm_request(request, *endpoint.roles)
             sized_request = request if maximum_size is None else request.clone(client_max_size=maximum_size)
             body = await serving.read_body(sized_request)
-            self.authorize_request(request, endpoint.role)  # It may have been revoked while the body arrived.
+            self.authorize_request(request, *endpoint.roles)  # A revocation may have arrived meanwhile.
             return serving.create_response(await handler(decode(body, endpoint.request_type), request))
 
         return web.post(endpoint.path, handle_request)

@@ -57,6 +57,7 @@ class AdminRoutes:
             ),
             self._create_command_route(admin_api.PAUSE, changes.set_paused),
             self._create_command_route(admin_api.RETRAIN, changes.request_retraining),
+            self._create_command_route(admin_api.EVALUATE, changes.request_evaluation),
             self._create_command_route(listings.SET_TAG, changes.set_tag),
             self._create_command_route(accounts.ADD_USER, changes.add_user),
             self._create_command_route(accounts.REVOKE_USER, changes.revoke_user),
@@ -93,7 +94,7 @@ class AdminRoutes:
                 commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, "")),
                 lambda: create_change(self._view, message),
                 site_ids=list_site_ids(message),
-                authorize=lambda: self._access.authorize_request(request, endpoint.role),
+                authorize=lambda: self._access.authorize_request(request, *endpoint.roles),
             )
 
         return self._access.create_route(endpoint, execute_command, maximum_size=maximum_size)

@@ -15,11 +15,12 @@ from mtfed.protocol.accounts import (
     AddUserRequest,
     RevokeUserRequest,
 )
-from mtfed.protocol.admin_api import InviteRequest, PauseRequest, RevokeRequest
+from mtfed.protocol.admin_api import EvaluateRequest, InviteRequest, PauseRequest, RevokeRequest
 from mtfed.protocol.base import Struct, encode
 from mtfed.protocol.commands import CommandResult
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.protocol.roles import Role
 from mtfed.protocol.setting_changes import list_changes
@@ -106,6 +107,21 @@ async def request_retraining(view: ClusterView, _: Empty) -> Change:
     count = (view.settings.retraining_count or 0) + 1
     return _replace_record(
         view, SETTINGS_KEY, replace(view.settings, retraining_count=count), "requested a training cycle"
+    )
+
+
+async def request_evaluation(view: ClusterView, request: EvaluateRequest) -> Change:
+    if request.version not in view.tags.versions.values():
+        raise RequestError(
+            ErrorCode.CONFLICT, f"version {request.version} has no tag, so sites do not keep it"
+        )
+    number = previous.number + 1 if (previous := view.settings.evaluation) else 1
+    record = replace(view.settings, evaluation=EvaluationRequest(number=number, version=request.version))
+    return Change(
+        description=f"requested an evaluation of version {request.version}",
+        puts={SETTINGS_KEY: encode(record)},
+        conditions=view.get_conditions(SETTINGS_KEY),
+        result=CommandResult(evaluation_number=number),
     )
 
 

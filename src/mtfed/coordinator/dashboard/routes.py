@@ -9,6 +9,7 @@ from aiohttp import web
 
 from mtfed.coordinator.dashboard.views import DashboardSource, HistoryViews
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.reporting.card_page import STYLE_SHEET
 
 DASHBOARD_PATH = "/dashboard/"
 
@@ -34,6 +35,7 @@ def create_dashboard_routes(source: DashboardSource, *, authorize: _Authorizer) 
         "status": source.get_status,
         "highlights": source.get_highlights,
         f"versions/{{version:{_NUMBER}}}": views.describe_version,
+        f"cards/{{version:{_NUMBER}}}": source.create_card_page,
         f"rounds/{{last_round:{_NUMBER}}}": views.list_recent_rounds,
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }
@@ -42,6 +44,7 @@ def create_dashboard_routes(source: DashboardSource, *, authorize: _Authorizer) 
         if content_type := _CONTENT_TYPES.get(PurePosixPath(file.name).suffix):
             path = "" if file.name == "index.html" else file.name
             handlers[path] = _create_file_handler(file.read_bytes(), content_type)
+    handlers["card.css"] = _create_file_handler(STYLE_SHEET.encode(), _CONTENT_TYPES[".css"])
     return [
         web.get("/", _redirect_to_dashboard),
         web.get(DASHBOARD_PATH.rstrip("/"), _redirect_to_dashboard),

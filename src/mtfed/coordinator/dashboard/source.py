@@ -1,5 +1,6 @@
 """The replica's reads that the dashboard is built on."""
 
+import asyncio
 from dataclasses import dataclass
 
 from mtfed.coordinator.api.status import StatusReporter
@@ -12,6 +13,9 @@ from mtfed.learning.served_metrics import find_best_versions, list_task_alerts
 from mtfed.protocol import admin_api
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.manifest import RoundResult, VersionRecord
+from mtfed.reporting.card_page import create_card_page
+from mtfed.reporting.elements import Element
+from mtfed.reporting.model_card import create_model_card
 
 
 @dataclass
@@ -39,6 +43,22 @@ class ReplicaSource:
                 best.version: await self.get_commit_time(best.version) for best in best_versions.values()
             },
         )
+
+    async def create_card_page(self, version: int) -> Element:
+        history = self._history
+        with self._health.translate_store_errors():
+            latest = await history.get_manifest(self._view.round.latest)
+            versions = [version, *filter(None, [latest.evaluation_index.manifest_versions.get(version)])]
+            manifests = [await history.get_manifest(await history.get_version(item)) for item in versions]
+            card = await asyncio.to_thread(
+                create_model_card,
+                await history.get_definition(version),
+                manifests[0],
+                manifests[1] if len(manifests) > 1 else None,
+                tags=self._view.tags.versions,
+                commit_times={item: await history.get_commit_time(item) for item in versions},
+            )
+        return create_card_page(card)
 
     async def get_commit_time(self, version: int) -> float | None:
         with self._health.translate_store_errors():

@@ -13,6 +13,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
 from mtfed.protocol.validation import BestVersion, ValidationSummary
+from mtfed.reporting.elements import Element
 from mtfed.storage import records
 
 MAXIMUM_POINT_COUNT = 128
@@ -34,6 +35,8 @@ class DashboardSource(Protocol):
     async def get_status(self) -> ClusterStatus: ...
 
     async def get_highlights(self) -> Highlights: ...
+
+    async def create_card_page(self, version: int) -> Element: ...
 
     async def get_commit_time(self, version: int) -> float | None: ...
 

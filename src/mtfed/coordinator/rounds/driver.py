@@ -182,6 +182,7 @@ class RoundDriver:
                 },
                 retraining_count=settings.retraining_count or 0,
                 forgetting_count=settings.forgetting_count,
+                evaluation=settings.evaluation or None,
                 offline_sites=self._monitor.table.list_offline_sites(
                     label_counts, self._monitor.get_context()
                 ),

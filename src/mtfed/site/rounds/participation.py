@@ -140,6 +140,12 @@ class Participation:
                 upload_seconds=self._client.link.get_best_seconds(update_size),
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
+            if assignment.evaluated_version is not None:
+                from mtfed.site.rounds.evaluation import add_evaluation  # Imports PyTorch.
+
+                with translate_errors(DeclineReason.TRAINING_ERROR):
+                    report_batch = functools.partial(self._report_batch, assignment.round_number)
+                    result = add_evaluation(result, self._state, trainer, assignment, report_batch)
             reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
             return result
 

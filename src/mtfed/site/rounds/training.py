@@ -92,7 +92,7 @@ class PermittedData:
             raise DeclineError(DeclineReason.POLICY, message)
 
 
-def _create_read_policy(policy: Policy) -> ReadPolicy:
+def create_read_policy(policy: Policy) -> ReadPolicy:
     return ReadPolicy(allowed_tasks=policy.allowed_tasks, isolates_subjects=policy.privacy_budget is not None)
 
 
@@ -117,7 +117,7 @@ def load_permitted_data(
         configuration.data_directory,
         features=definition.features,
         tasks={name: task for name, task in tasks.items() if name not in derivation.exclusions},
-        policy=_create_read_policy(configuration.policy),
+        policy=create_read_policy(configuration.policy),
         cache_directory=state.cache_directory,
         rules_path=state.rules_path,
     )
@@ -260,7 +260,7 @@ class SiteTrainer:
         if withheld_tasks and not assigned_weights:
             message = f"the site withholds its assigned tasks {sorted(withheld_tasks)}"
             raise DeclineError(DeclineReason.CONTRADICTING_LABELS, message)
-        protected_tasks = self._list_protected_tasks(assignment)
+        protected_tasks = self.list_protected_tasks(assignment)
         masked_only_tasks = set(self.data.admission.masked_only_tasks)
         tasks = self._label_counts.keys() - (masked_only_tasks - protected_tasks)
         loss_weights = {task: assigned_weights[task] for task in sorted(assigned_weights.keys() & tasks)}
@@ -310,7 +310,7 @@ class SiteTrainer:
                 self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
             )
 
-    def _list_protected_tasks(self, assignment: Assignment) -> set[str]:
+    def list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
         terms = assignment.masking
         if terms is None or not self.configuration.policy.shares_class_minimum:
@@ -367,7 +367,7 @@ class TrainerCache:
             inputs = (
                 configuration,
                 has_budget,
-                compute_fingerprint(configuration.data_directory, _create_read_policy(configuration.policy)),
+                compute_fingerprint(configuration.data_directory, create_read_policy(configuration.policy)),
                 definition,
                 tasks,
             )

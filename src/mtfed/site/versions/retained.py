@@ -85,16 +85,16 @@ def read_retained_version(
 ) -> tuple[VersionRecord, Manifest, Model]:
     """Return the version that has `tag`, or else the newest installed version whose manifest is here.
 
-    `tagged_version` overrides the version that the coordinator last announced for `tag`.
+    `tagged_version` is read instead of the version that the coordinator last announced for `tag`.
     """
     epoch, deadline = state.read_epoch(), time.monotonic() + _RETENTION_TIMEOUT_SECONDS
     while True:
         has_timed_out = time.monotonic() > deadline
         version = _select_version(state, epoch, tag) if tagged_version is None else tagged_version
         # A tag can be deleted, so the site's own version comes only from `installed/`, which only advances.
-        kinds = get_args(Kind) if tag else ("installed",)
+        kinds = get_args(Kind) if tag or tagged_version is not None else ("installed",)
         candidates = [RetainedVersion(state, kind, epoch, version) for kind in kinds]
-        if has_timed_out and tag is None:
+        if has_timed_out and len(kinds) == 1:
             candidates += list_retained_versions(state, "installed", epoch)
         for candidate in candidates:
             with contextlib.suppress(FileNotFoundError):  # It is incomplete, or has just been replaced.

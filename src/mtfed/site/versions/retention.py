@@ -1,4 +1,4 @@
-"""Filling `retained/` in the background of a running site. No round waits for anything here."""
+"""Filling `retained/` in the background of a running site. Only an evaluation waits for anything here."""
 
 import asyncio
 import contextlib
@@ -69,6 +69,12 @@ class VersionRetainer:
             self._tasks["tagged"] = asyncio.create_task(
                 _retry_operation(lambda: self._fetch_tagged_versions(tags))
             )
+
+    async def wait_for_tagged_versions(self, timeout_seconds: float) -> None:
+        """Give the link to their download, for at most `timeout_seconds`."""
+        if "tagged" in self._tasks:
+            with self.permit_downloads():
+                await asyncio.wait([self._tasks["tagged"]], timeout=timeout_seconds)
 
     def _has_lost_tags(self, tags: AnnouncedTags) -> bool:
         is_complete = all(target.has_files() for target in self._list_tagged_versions(tags))

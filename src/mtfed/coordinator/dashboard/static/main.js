@@ -2,6 +2,7 @@
 
 import { fetchCached, fetchJson, UnauthorizedError } from "./api.js";
 import { renderAffinity } from "./affinity.js";
+import { refreshCard } from "./card.js";
 import { getElement, updateContent } from "./dom.js";
 import { renderHeader } from "./header.js";
 import { changeSelection, readSelection, showAnchor } from "./navigation.js";
@@ -72,6 +73,7 @@ async function refreshHistory(current) {
   renderAffinity(latestView.manifest);
   renderTags(highlights.tags);
   await refreshVersion(current, latestView, highlights.best_versions);
+  await refreshCard(latestView.manifest, readSelection().version, highlights.tags);
   // The browser tried this while the sections were empty. A control that the user has reached keeps the focus.
   if (isFirstRefresh && !document.activeElement.matches("a, button, input, select")) showAnchor();
 }

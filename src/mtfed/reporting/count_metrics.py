@@ -1,0 +1,213 @@
+"""Metrics with 95% intervals from noisy histograms.
+
+Each interval comes from a parametric bootstrap that repeats both the sampling of subjects and the noise. So
+it covers the value of the pooled held-out rows, and also that of their population.
+"""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from mtfed.protocol.base import Struct
+from mtfed.protocol.evaluation import BIN_COUNT, Histogram, OutputCounts
+from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks.score_counts import PROBABILITY_EDGES, TOTAL_NOISE_FACTOR, VALUE_EDGES, decode_counts
+from mtfed.tasks.statistics import Doubles
+
+_REPLICATE_COUNT = 1000
+_MINIMUM_Z = 3.0
+"""A class, and the highest and the lowest bin, needs this many standard deviations of its noise."""
+_MINIMUM_ROW_COUNT = 11
+_CALIBRATION_GROUP_COUNT = 10
+
+
+class Estimate(Struct, frozen=True, kw_only=True):
+    value: float
+    lower: float
+    upper: float
+
+
+class ThresholdMetrics(Struct, frozen=True, kw_only=True):
+    threshold: float
+    """A row whose prediction is at least this is an alert."""
+    sensitivity: Estimate
+    specificity: Estimate
+    ppv: Estimate
+    alert_rate: Estimate
+
+
+class CalibrationPoint(Struct, frozen=True, kw_only=True):
+    lowest_prediction: float
+    highest_prediction: float
+    predicted: float
+    """The mean prediction of the rows between those two."""
+    observed: Estimate
+
+
+class OutputMetrics(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    site_count: int
+    row_count: int
+    """Like every figure here, it has noise."""
+    metrics: dict[str, Estimate]
+    """Empty if the rows, or those of a class, are too few to tell from the noise."""
+    thresholds: tuple[ThresholdMetrics, ...] = ()
+    calibration: tuple[CalibrationPoint, ...] = ()
+
+
+def estimate_metrics(counts: OutputCounts, settings: TaskSettings, *, is_continuous: bool) -> OutputMetrics:
+    """Return the same result for the same `counts`."""
+    totals = [max(sum(histogram.counts), 0) for histogram in counts.histograms]
+    row_count = round(sum(totals) / (2 if is_continuous else 1))
+    if not counts.site_count or any(
+        total < _get_minimum_count(item) for total, item in zip(totals, counts.histograms, strict=True)
+    ):
+        return OutputMetrics(site_count=counts.site_count, row_count=row_count, metrics={})
+    generator = np.random.default_rng(0)
+    first, second = (_draw_replicates(histogram, generator) for histogram in counts.histograms)
+    if is_continuous:
+        metrics = _estimate_errors(first, second, settings)
+        return OutputMetrics(site_count=counts.site_count, row_count=row_count, metrics=metrics)
+    curves = _Curves.from_replicates(first, second, counts.histograms)
+    return OutputMetrics(
+        site_count=counts.site_count,
+        row_count=row_count,
+        metrics=curves.estimate_areas(),
+        thresholds=curves.estimate_thresholds(),
+        calibration=curves.estimate_calibration(),
+    )
+
+
+def _get_minimum_count(*histograms: Histogram) -> float:
+    noise_scale = float(np.hypot.reduce([histogram.noise_scale for histogram in histograms]))
+    return max(_MINIMUM_Z * TOTAL_NOISE_FACTOR * noise_scale, _MINIMUM_ROW_COUNT)
+
+
+def _accumulate_counts(counts: Doubles) -> Doubles:
+    """Return the rows at or above each edge."""
+    return np.pad(counts[..., ::-1].cumsum(axis=-1)[..., ::-1], [*[(0, 0)] * (counts.ndim - 1), (0, 1)])
+
+
+def _make_monotonic(tails: Doubles) -> Doubles:
+    """Return the nearest results of `_accumulate_counts` that have no negative bin, and the same totals."""
+    upper = np.maximum.accumulate(tails[..., ::-1], axis=-1)[..., ::-1]
+    lower = np.minimum.accumulate(tails, axis=-1)
+    result: Doubles = np.clip((upper + lower) / 2, 0, np.maximum(tails[..., :1], 1e-9))
+    result[..., 0], result[..., -1] = np.maximum(tails[..., 0], 1e-9), 0
+    return result
+
+
+def _draw_replicates(histogram: Histogram, generator: np.random.Generator) -> Doubles:
+    """Return the observed counts, the population that is fitted to them, and then the replicates.
+
+    A subject's rows are taken to be identical, which widens the intervals.
+    """
+    observed, size = np.array(histogram.counts), max(histogram.rows_per_subject, 1)
+    fitted = -np.diff(_make_monotonic(_accumulate_counts(observed)))
+    samples = generator.gamma(np.maximum(fitted, 0) / size, size, (_REPLICATE_COUNT, BIN_COUNT))
+    noise = decode_counts(histogram.noise_scale * generator.normal(size=samples.shape))
+    return np.vstack([observed, fitted, samples + noise])
+
+
+def _create_estimate(values: Doubles, minimum: float = 0.0, maximum: float = 1.0) -> Estimate:
+    """Use the longer side of the percentile interval on both sides, which also covers a bias."""
+    margin = np.abs(np.quantile(values[2:] - values[1], [0.025, 0.975])).max()
+    value, lower, upper = (values[0] + np.array([0, -margin, margin])).clip(minimum, maximum).tolist()
+    return Estimate(value=value, lower=lower, upper=upper)
+
+
+def _estimate_errors(labels: Doubles, errors: Doubles, settings: TaskSettings) -> dict[str, Estimate]:
+    centers = (VALUE_EDGES[:-1] + VALUE_EDGES[1:]) / 2
+    centers[[0, -1]] = VALUE_EDGES[[0, -1]]  # Most of their rows are clipped.
+
+    def compute_mean(counts: Doubles, function: Callable[[Doubles], Doubles]) -> Doubles:
+        means: Doubles = counts @ function(centers) / np.maximum(counts.sum(axis=1), 1e-9)
+        return means
+
+    variance = compute_mean(labels, np.square) - compute_mean(labels, np.positive) ** 2
+    return {
+        "r2": _create_estimate(1 - compute_mean(errors, np.square) / np.maximum(variance, 1e-3), -np.inf),
+        "mean_absolute_error": _create_estimate(settings.std * compute_mean(errors, np.abs), 0, np.inf),
+        "mean_error": _create_estimate(settings.std * compute_mean(errors, np.positive), -np.inf, np.inf),
+    }
+
+
+@dataclass(frozen=True)
+class _Curves:
+    """The rows of each class at or above each of `edges`, in the order of `_draw_replicates`."""
+
+    edges: Doubles
+    negatives: Doubles
+    positives: Doubles
+    expected: Doubles
+    """The sum of those rows' predictions, for the observed counts."""
+    minimum_count: float
+    """Fewer positives cannot be told from the noise."""
+
+    @classmethod
+    def from_replicates(
+        cls, negatives: Doubles, positives: Doubles, histograms: tuple[Histogram, Histogram]
+    ) -> "_Curves":
+        """Merge the bins at both ends that have only noise, which would be taken for extreme scores."""
+        rows = _make_monotonic(_accumulate_counts(negatives[0] + positives[0]))
+        minimum = _get_minimum_count(*histograms)
+        is_kept = (rows >= minimum) & (rows[0] - rows >= minimum)
+        inner = np.flatnonzero(is_kept)
+        centers = (PROBABILITY_EDGES[:-1] + PROBABILITY_EDGES[1:]) / 2
+        if len(inner):
+            centers = centers.clip(centers[max(inner[0] - 2, 0)], centers[min(inner[-1] + 1, BIN_COUNT - 1)])
+        else:
+            centers[:] = centers[np.argmin(np.diff(rows))]
+        is_kept[[0, -1]] = True
+        return cls(
+            PROBABILITY_EDGES[is_kept],
+            _make_monotonic(_accumulate_counts(negatives)[:, is_kept]),
+            _make_monotonic(_accumulate_counts(positives)[:, is_kept]),
+            _accumulate_counts(-np.diff(rows) * centers)[is_kept],
+            _get_minimum_count(histograms[1]),
+        )
+
+    def estimate_areas(self) -> dict[str, Estimate]:
+        negatives, positives = self.negatives, self.positives
+        sensitivities, rows = positives / positives[:, :1], positives + negatives
+        mean_sensitivities = (sensitivities[:, :-1] + sensitivities[:, 1:]) / 2
+        precisions = (positives[:, :-1] + positives[:, 1:]) / np.maximum(rows[:, :-1] + rows[:, 1:], 1e-9)
+        return {
+            "auroc": _create_estimate((-np.diff(negatives) * mean_sensitivities).sum(1) / negatives[:, 0]),
+            "auprc": _create_estimate((-np.diff(sensitivities) * precisions).sum(1)),
+            "prevalence": _create_estimate(positives[:, 0] / rows[:, 0]),
+        }
+
+    def estimate_thresholds(self) -> tuple[ThresholdMetrics, ...]:
+        negatives, positives, rows = self.negatives, self.positives, self.negatives + self.positives
+        return tuple(
+            ThresholdMetrics(
+                threshold=float(self.edges[index]),
+                sensitivity=_create_estimate(positives[:, index] / positives[:, 0]),
+                specificity=_create_estimate(1 - negatives[:, index] / negatives[:, 0]),
+                ppv=_create_estimate(positives[:, index] / np.maximum(rows[:, index], 1e-9)),
+                alert_rate=_create_estimate(rows[:, index] / rows[:, 0]),
+            )
+            for index in range(1, len(self.edges) - 1)
+        )
+
+    def estimate_calibration(self) -> tuple[CalibrationPoint, ...]:
+        """Group the bins so that each group expects about as many positives, and enough of them."""
+        count = int(np.clip(self.positives[0, 0] / self.minimum_count, 2, _CALIBRATION_GROUP_COUNT))
+        quantiles = self.expected[0] * np.linspace(1, 0, count + 1)
+        bounds = {0, len(self.edges) - 1, *(int(np.abs(self.expected - item).argmin()) for item in quantiles)}
+        rows, points = self.negatives + self.positives, []
+        for start, stop in itertools.pairwise(sorted(bounds)):
+            row_counts = np.maximum(rows[:, start] - rows[:, stop], 1e-9)
+            predicted = (self.expected[start] - self.expected[stop]) / row_counts[0]
+            observed = (self.positives[:, start] - self.positives[:, stop]) / row_counts
+            points.append(
+                CalibrationPoint(
+                    lowest_prediction=float(self.edges[start]),
+                    highest_prediction=float(self.edges[stop]),
+                    predicted=float(predicted.clip(self.edges[start], self.edges[stop])),
+                    observed=_create_estimate(observed),
+                )
+            )
+        return tuple(points)

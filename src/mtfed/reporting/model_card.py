@@ -1,0 +1,85 @@
+"""What a model card states about one version. It is also the content of `metrics.json`."""
+
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Literal
+
+from mtfed.protocol.base import Struct
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.manifest import Manifest
+from mtfed.reporting.count_metrics import OutputMetrics, estimate_metrics
+from mtfed.tasks import create_task_type
+
+
+class TaskCard(Struct, frozen=True, kw_only=True):
+    settings: TaskSettings
+    state: str
+    """`HeadRecord.state`"""
+    changed_version: int
+    member_count: int | None = None
+    """The sites that trained the task at the time of the evaluation."""
+    pending_site_count: int = 0
+    """Those that had not yet downloaded the version."""
+    held_out: dict[str, OutputMetrics] = {}
+    """By output. It is empty without an evaluation, and if the task missed its quorum in that round."""
+
+
+class ModelCard(Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    federation: str
+    version: int
+    tags: tuple[str, ...]
+    model_hash: str
+    committed_at: datetime | None
+    encoder: str
+    parameter_count: int
+    code_count: int
+    evaluation_version: int | None
+    """The version whose manifest has the counts. None if the version has not been evaluated."""
+    evaluated_at: datetime | None
+    tasks: dict[str, TaskCard]
+
+
+def create_model_card(
+    definition: Definition,
+    manifest: Manifest,
+    evaluation_manifest: Manifest | None,
+    *,
+    tags: Mapping[str, int],
+    commit_times: Mapping[int, float | None],
+) -> ModelCard:
+    """`commit_times` has the Unix time of each of the two manifests, by version."""
+    times = {version: datetime.fromtimestamp(time, UTC) for version, time in commit_times.items() if time}
+    evaluation = evaluation_manifest and (evaluation_manifest.evaluation or None)
+    tasks = {}
+    for name, settings in sorted(manifest.settings.tasks.items()):
+        head, task_type = manifest.heads[name], create_task_type(settings)
+        outputs = evaluation.tasks.get(name, ()) if evaluation and head.changed_version else ()
+        output_type = create_task_type(task_type.output_settings)
+        tasks[name] = TaskCard(
+            settings=settings,
+            state=head.state if head.changed_version else "untrained",
+            changed_version=head.changed_version,
+            member_count=evaluation.member_counts.get(name, 0) if evaluation else None,
+            pending_site_count=outputs[0].pending_site_count if outputs else 0,
+            held_out={
+                name if len(outputs) == 1 else f"{name}, output {index + 1}": estimate_metrics(
+                    counts, output_type.settings, is_continuous=output_type.is_continuous
+                )
+                for index, counts in enumerate(outputs)
+            },
+        )
+    return ModelCard(
+        federation=definition.name,
+        version=manifest.version,
+        tags=tuple(sorted(tag for tag, version in tags.items() if version == manifest.version)),
+        model_hash=manifest.model_hash,
+        committed_at=times.get(manifest.version),
+        encoder=definition.encoder,
+        parameter_count=definition.layout.parameter_count,
+        code_count=len(definition.features),
+        evaluation_version=evaluation_manifest.version if evaluation_manifest else None,
+        evaluated_at=times.get(evaluation_manifest.version) if evaluation_manifest else None,
+        tasks=tasks,
+    )
