@@ -97,7 +97,7 @@ class EventDescriber:
         # A word or a bound is the result. A text such as `Oriented` beside 5 only describes it.
         is_result = _NUMBER.is_null() | text_number.is_not_null() | is_result_word(_TEXT)
         padded_number = pl.when(pl.col("number_text").str.contains(r"^0\d")).then("number_text")
-        birth_time = pl.when("is_birth", _NUMBER.is_null(), _TEXT.is_null()).then(times.select_start_time())
+        birth_time = pl.when("is_birth", _NUMBER.is_null(), _TEXT.is_null()).then(times.START_TIME)
         is_unknown_birth = calendar.is_placeholder_birth(birth_time) | calendar.is_maximum_date(birth_time)
         has_value = _NUMBER.is_not_null() | (_TEXT != "None") | ~is_unknown_birth
         return events.with_columns(

@@ -49,7 +49,7 @@ def select_date_flag(
     is_open = pl.lit(kinds).is_null() & is_midnight(_TIME)
     if midnight is None:
         times = rows.select(pl.when(is_open).then(_TIME)).to_series()
-        is_open &= (pl.lit(zones.compute_starts(times, is_latest=False)) < _TIME).fill_null(False)
+        is_open &= (pl.lit(convert_local_times(times, zones, is_latest=False)) < _TIME).fill_null(False)
     return (is_date | (is_open & (midnight != "time"))).alias(DATE_FLAG_COLUMN)
 
 

@@ -46,7 +46,7 @@ class CodeReading(NamedTuple):
     code_index: int | None
     has_own_line: bool
     """Whether the mapping has the code with its suffix."""
-    ignores_modifier: bool
+    ignored_modifier: str | None
 
 
 class ValueReading(NamedTuple):
@@ -191,7 +191,7 @@ class CodeResolver:
         spec = self._matcher.features[index] if self._matcher and index is not None else None
         code = _Code(name, key, target_key, stated, rule, spec)
         return (
-            *CodeReading(target, index, own_line is not None, ignores_modifier),
+            *CodeReading(target, index, own_line is not None, modifier if ignores_modifier else None),
             *_read_values(code, unit, lacks_line=lacks_line, keeps_zero=self._keeps_zero),
             *self._read_times(code, target or name, has_literal_times=has_literal_times),
             *self._read_words(code),

@@ -1,9 +1,13 @@
-"""The readings of the codes as a table, which events join."""
+"""The readings of the codes as a table, which events index."""
 
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
 import polars as pl
 
+from mtfed.data.rules.arrays import Array, Indexes, Mask, Strings, factorize_integers
 from mtfed.data.rules.code_readings import READING_TYPES, CodeResolver
 from mtfed.data.store.facts import TIME_TYPE
 
@@ -12,7 +16,7 @@ _MAXIMUM_KEY_COUNT = 1_000_000
 """Free text gives any number of suffixes, so a larger table is discarded."""
 _COLUMN_TYPES = {
     **dict.fromkeys((name for kind in READING_TYPES for name in kind._fields), pl.Boolean()),
-    **dict.fromkeys(("mapped_code", "mapped_unit", "static_source"), pl.String()),
+    **dict.fromkeys(("mapped_code", "mapped_unit", "static_source", "ignored_modifier"), pl.String()),
     **dict.fromkeys(("factor", "offset", "mean", "std", "minimum", "maximum"), pl.Float64()),
     **dict.fromkeys(
         ("date_batch", "time_batch", "timed_batch", "placeholder_batch", "measured_batch", "none_batch"),
@@ -32,44 +36,62 @@ class CodeTable:
         self._clear_table()
 
     def _clear_table(self) -> None:
-        self._table = pl.DataFrame(schema={**KEY_SCHEMA, **_COLUMN_TYPES})
+        self.table = pl.DataFrame(schema={**KEY_SCHEMA, **_COLUMN_TYPES})
         self._indexes: dict[tuple[Any, ...], int] = {}
-        self._columns: dict[str, pl.Expr] = {}
+        self._arrays: dict[str, Array] = {}
 
-    def get(self, column: str) -> pl.Expr:
-        """Return `column` of the key or of `READING_TYPES` for events with `key_index`."""
-        if column not in self._columns:
-            self._columns[column] = pl.lit(self._table[column]).gather(pl.col("key_index")).alias(column)
-        return self._columns[column]
-
-    def has_any(self, column: str) -> bool:
-        return self._table[column].any()
+    def get_array(self, name: str) -> Array:
+        """Return a column of the key or of `READING_TYPES`. Integers with a null become floats."""
+        if name not in self._arrays:
+            column = self.table[name]
+            self._arrays[name] = (column.is_not_null() if column.dtype == pl.String else column).to_numpy()
+        return self._arrays[name]
 
     def limit_size(self) -> None:
-        """Any earlier `key_index` becomes invalid."""
-        if self._table.height > _MAXIMUM_KEY_COUNT:
+        """Any earlier `Readings` become invalid."""
+        if self.table.height > _MAXIMUM_KEY_COUNT:
             self._clear_table()
 
-    def add_key_indexes(self, events: pl.DataFrame) -> pl.DataFrame:
-        """Add `key_index` to `events`, which have the columns of `KEY_SCHEMA`."""
-        used = ["code", *(name for name in KEY_SCHEMA.names()[1:] if events[name].count())]
-        distinct = events.select(used).unique()
-        keys = list(
-            zip(
-                *(
-                    distinct[name].to_list() if name in used else [None] * distinct.height
-                    for name in KEY_SCHEMA
-                ),
-                strict=True,
-            )
+    def find_readings(self, columns: Sequence[Strings]) -> "Readings":
+        """`columns` are those of `KEY_SCHEMA`."""
+        distinct, indexes = factorize_integers(columns[0].indexes)
+        parts = [distinct]
+        for column in columns[1:]:
+            if len(column.values) == 1:
+                parts.append(np.zeros_like(parts[0]))
+                continue
+            distinct, indexes = factorize_integers(indexes * len(column.values) + column.indexes)
+            earlier, own = np.divmod(distinct, len(column.values))
+            parts = [*(part[earlier] for part in parts), own]
+        values = (
+            map(column.values.__getitem__, part.tolist()) for column, part in zip(columns, parts, strict=True)
         )
-        if new_keys := [key for key in keys if key not in self._indexes]:
+        keys = list(zip(*values, strict=True))
+        if new_keys := list(dict.fromkeys(key for key in keys if key not in self._indexes)):
             rows = [(*key, *self._resolver.resolve_code(*key)) for key in new_keys]
-            self._indexes |= {key: index for index, key in enumerate(new_keys, self._table.height)}
-            self._table = pl.concat(
-                [self._table, pl.DataFrame(rows, self._table.schema, orient="row")], rechunk=True
+            self._indexes |= {key: index for index, key in enumerate(new_keys, self.table.height)}
+            self.table = pl.concat(
+                [self.table, pl.DataFrame(rows, self.table.schema, orient="row")], rechunk=True
             )
-            self._columns = {}
-        distinct = distinct.with_columns(key_index=pl.Series(map(self._indexes.get, keys), dtype=pl.UInt32))
-        joined = events.select(used).join(distinct, used, "left", nulls_equal=True, maintain_order="left")
-        return events.with_columns(joined["key_index"])
+            self._arrays = {}
+        return Readings(self, np.array([self._indexes[key] for key in keys], np.intp)[indexes])
+
+
+@dataclass(frozen=True)
+class Readings:
+    """Each event's row of a `CodeTable`."""
+
+    codes: CodeTable
+    key_indexes: Indexes
+
+    def __getitem__(self, name: str) -> Array:
+        """Return each event's value in the column `name`. For text, return whether there is any."""
+        values: Array = self.codes.get_array(name)[self.key_indexes]
+        return values
+
+    def select_rows(self, rows: Indexes | Mask) -> "Readings":
+        return Readings(self.codes, self.key_indexes[rows])
+
+    def get_text(self, name: str, row: int) -> str | None:
+        text: str | None = self.codes.table[name][int(self.key_indexes[row])]
+        return text

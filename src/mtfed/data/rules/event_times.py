@@ -1,150 +1,189 @@
 """Deciding when each event is known, from its subject's rows and the rules."""
 
+from dataclasses import dataclass
+
+import numpy as np
 import polars as pl
 
-from mtfed.data.rules import calendar, times
-from mtfed.data.rules.code_table import CodeTable
+from mtfed.data.rules import calendar
+from mtfed.data.rules.arrays import (
+    Array,
+    Indexes,
+    Mask,
+    Times,
+    coalesce,
+    factorize_integers,
+    find_indexes,
+    select_where,
+)
+from mtfed.data.rules.clock import HOUR, Clock, Subjects, reduce_by_subject
+from mtfed.data.rules.code_table import Readings
 from mtfed.data.rules.records import DataRules
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.data.store.facts import EXACT
 
 PLACEHOLDER, NO_TIME = "placeholder", "no_time"
 """The values of `defect`."""
+SCHEDULE_HOURS = (1, 2, 3, 4)
+"""00:00 is a time of day if the subject has the same code this many hours before it."""
 
-_TIME, _DAY, _BATCH = pl.col("time"), pl.col("day"), pl.col("batch").fill_null(0)
-_IS_BIRTH, _IS_CALENDAR, _IS_EXACT = map(pl.col, ("is_birth", "is_calendar", "is_exact"))
-_FLAGS = ("is_assumed", "is_delayed", "is_date", "is_at_birth")
-_INPUT_COLUMNS = (
-    "subject_id",
-    "code",
-    "time",
-    "local_time",
-    "time_kind",
-    "utc_offset_seconds",
-    "batch",
-    "key_index",
-)
-_LAST_TIME, _RESULT_TIME = pl.col("last_time"), pl.col("result_time")
-_HAS_PLACEHOLDER_DATE = calendar.is_placeholder_date(_TIME)
-_IS_PLACEHOLDER = calendar.is_past_placeholder(_TIME, pl.when(~_IS_CALENDAR).then(_LAST_TIME)) & (
-    ~_IS_BIRTH
-    # In a stay that starts on 2000-01-01, the age 100 is a birth on 1900-01-01.
-    | (
-        calendar.is_placeholder_birth(_TIME)
-        & ~(pl.col("has_offset_zero") & (_LAST_TIME < calendar.OFFSET_LIMIT)).fill_null(False)
-    )
-)
-_IS_AT_EPOCH_BIRTH = calendar.is_epoch(_TIME) & pl.col("is_at_birth")
-_HAS_RESULT_TIME = _RESULT_TIME.is_not_null() & ~calendar.is_placeholder_date(_RESULT_TIME) & ~_IS_BIRTH
+_ORDINARY_TIME_LIMIT = np.datetime64("1970-01-03", "us")
+"""No later time is a past placeholder."""
+
+
+@dataclass(frozen=True)
+class TimedEvents:
+    subject_ids: Array
+    code_numbers: Indexes
+    """They are equal for equal local codes."""
+    batches: Array
+    clock: Clock
+    result_time: Times
+    readings: Readings
 
 
 def read_times(
-    events: pl.DataFrame,
+    events: TimedEvents,
     rules: DataRules,
-    codes: CodeTable,
+    zones: HospitalZones,
     rows: pl.DataFrame | None,
     *,
     trusts_exact_times: bool,
-) -> pl.DataFrame:
-    """Return `time`, `early_time`, `defect` and `_FLAGS`, in the order of `events`."""
-    zones = HospitalZones.from_events(events, rules)
-    events = events.select(
-        *_INPUT_COLUMNS,
-        times.find_midnight_days(events, zones),
-        times.compute_result_times(events, zones, is_midnight_time=rules.stated.midnight == "time"),
-        codes.get("is_birth"),
+) -> dict[str, Array]:
+    """Return `time`, `early_time`, the flags of `annotate_events`, `is_placeholder` and `lacks_time`."""
+    clock, is_birth = events.clock, events.readings["is_birth"]
+    subject_ids, subject_indexes = factorize_integers(events.subject_ids)
+    subjects = Subjects.from_events(subject_ids, subject_indexes, clock, is_birth)
+    day, is_at_birth = (
+        clock.find_midnight_days(zones),
+        clock.is_at_birth(subjects.birth_time[subject_indexes]),
     )
-    subjects = times.summarize_subjects(events, _IS_BIRTH)
     # Most events have an ordinary time of day, which needs no decision.
-    is_open = times.is_unusual(subjects) | _IS_BIRTH | codes.get("placeholder_time").is_not_null()
-    is_open_mask = events.select(is_open).to_series()
-    unusual = events.filter(is_open_mask)
-    if rows is not None and unusual.select(_HAS_PLACEHOLDER_DATE.any()).item():
-        subjects = _extend_spans(subjects, rows)
-    unusual = unusual.join(subjects, "subject_id", "left", maintain_order="left").with_columns(
-        is_exact=pl.col("time_kind").eq_missing(EXACT) & trusts_exact_times, is_calendar=_is_calendar(rules)
+    is_ordinary = (
+        (clock.time >= _ORDINARY_TIME_LIMIT) & np.isnat(day) & ~(clock.is_period | is_at_birth | is_birth)
     )
-    unusual = unusual.with_columns(is_at_birth=times.is_at_birth(pl.col("birth_time")))
-    unusual = _read_midnights(unusual, events, rules, codes)
-    is_delayed = _DAY.is_not_null() & ~_IS_BIRTH
-    decisions = unusual.select(
-        *times.select_known_times(unusual, zones, _IS_BIRTH),
-        "is_assumed",
-        "is_at_birth",
-        is_delayed=is_delayed,
-        is_date=is_delayed | (times.IS_PERIOD & ~_IS_BIRTH),
-        defect=_select_defect(rules, codes),
+    indexes = np.flatnonzero(~(is_ordinary & np.isnat(events.readings["placeholder_time"])))
+    last_time = subjects.last_time
+    if rows is not None and calendar.is_placeholder_date(clock.time[indexes]).any():
+        last_time = np.fmax(last_time, _find_last_predictions(subject_ids, rows))
+    unusual = _UnusualEvents(events, indexes, subjects, subject_indexes, rules, trusts_exact_times)
+    own_day, is_assumed = unusual.read_midnights(day)
+    is_delayed = ~np.isnat(own_day) & ~unusual.is_birth
+    is_placeholder, lacks_time = unusual.find_defects(
+        last_time[subject_indexes[indexes]], is_at_birth[indexes]
     )
-    positions = pl.when(is_open_mask).then(is_open_mask.cum_sum() - 1)
-    result_time = pl.when(~_IS_BIRTH).then("result_time")
-    return events.select(
-        *(
-            pl.max_horizontal(
-                pl.coalesce(pl.lit(decisions[name]).gather(positions), _TIME), result_time
-            ).alias(name)
-            for name in ("time", "early_time")
-        ),
-        *(pl.lit(decisions[name]).gather(positions).fill_null(False).alias(name) for name in _FLAGS),
-        defect=pl.lit(decisions["defect"]).gather(positions),
-    )
+    columns, result_time = {}, select_where(~is_birth, events.result_time)
+    known_times = unusual.clock.select_known_times(own_day, zones, unusual.is_birth)
+    for name, known_time in zip(("time", "early_time"), known_times, strict=True):
+        time = clock.time.copy()
+        time[indexes] = coalesce(known_time, unusual.clock.time)
+        columns[name] = np.fmax(time, result_time)
+    for name, flags in {
+        "is_assumed": is_assumed,
+        "is_delayed": is_delayed,
+        "is_date": is_delayed | (unusual.clock.is_period & ~unusual.is_birth),
+        "is_at_birth": is_at_birth[indexes],
+        "is_placeholder": is_placeholder,
+        "lacks_time": lacks_time,
+    }.items():
+        columns[name] = np.zeros(len(is_birth), np.bool_)
+        columns[name][indexes] = flags
+    return columns
 
 
-def _extend_spans(subjects: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
+def _find_last_predictions(subject_ids: Array, rows: pl.DataFrame) -> Times:
     """A subject's record lasts at least until its last prediction time."""
-    time = pl.col("prediction_time")
-    own_rows = rows.join(subjects, "subject_id", "semi").remove(calendar.is_maximum_date(time))
-    subjects = subjects.join(own_rows.group_by("subject_id").agg(time.max()), "subject_id", "left")
-    return subjects.with_columns(pl.max_horizontal("last_time", time))
+    order, times = np.argsort(subject_ids), rows["prediction_time"].to_numpy()
+    ranks, is_own = find_indexes(subject_ids[order], rows["subject_id"].to_numpy())
+    is_own &= ~calendar.is_maximum_date(times)
+    return reduce_by_subject(np.fmax, len(subject_ids), order[ranks[is_own]], times[is_own])
 
 
-def _is_calendar(rules: DataRules) -> pl.Expr:
-    """Select the rows whose times are not relative, by a rule."""
-    batches = [item.batch for item in rules.proposed if item.times]
-    if rules.stated.times or not batches:
-        return pl.lit(rules.stated.times == "calendar")
-    return min(batches) <= _BATCH
+class _UnusualEvents:
+    """The `events` at `indexes`."""
 
+    def __init__(
+        self,
+        events: TimedEvents,
+        indexes: Indexes,
+        subjects: Subjects,
+        subject_indexes: Indexes,
+        rules: DataRules,
+        trusts_exact_times: bool,
+    ) -> None:
+        self._events, self._indexes, self._subject_indexes = events, indexes, subject_indexes
+        self._stated = rules.stated
+        self.clock, self._readings = events.clock.select_rows(indexes), events.readings.select_rows(indexes)
+        self.is_birth, self._batches = self._readings["is_birth"], events.batches[indexes]
+        self._first_time = subjects.first_time[subject_indexes[indexes]]
+        self._has_offset_zero = subjects.has_offset_zero[subject_indexes[indexes]]
+        self._is_exact = self.clock.has_kind(EXACT) & trusts_exact_times
+        first_batch = min((item.batch for item in rules.proposed if item.times), default=np.inf)
+        if rules.stated.times:
+            first_batch = -np.inf if rules.stated.times == "calendar" else np.inf
+        self._is_calendar = first_batch <= self._batches
+        """Whether a rule says that the times are not relative."""
 
-def _read_midnights(
-    unusual: pl.DataFrame, events: pl.DataFrame, rules: DataRules, codes: CodeTable
-) -> pl.DataFrame:
-    """Keep `day` only where 00:00 is a date, and add `is_assumed`. `events` has all rows of the subjects."""
-    stated = rules.stated
-    is_stated_date = codes.get("is_stated_date") | (stated.midnight == "date")
-    is_time = (_IS_EXACT & ~is_stated_date) | codes.get("is_midnight_time")
-    is_date = (codes.get("date_batch") <= _BATCH).fill_null(stated.midnight == "date")
-    is_relative = times.is_relative(pl.col("has_offset_zero") & ~_IS_CALENDAR) | (stated.times == "relative")
-    is_start = is_relative | (~_IS_CALENDAR & (pl.col("first_time") == _TIME))
-    is_time |= (calendar.is_origin(_TIME) & is_start & ~is_date).fill_null(False)
-    unusual = unusual.with_columns(
-        is_time=is_time,
-        is_relative=is_relative,
-        is_open=_DAY.is_not_null() & ~is_time & ~is_date & ~_IS_BIRTH,
-    )
-    is_open, is_relative = pl.col("is_open"), pl.col("is_relative")
-    if stated.midnight:
-        return unusual.with_columns(day=pl.when(~pl.col("is_time") & ~is_open).then(_DAY), is_assumed=False)
-    is_hourly = is_relative | (codes.get("time_batch") <= _BATCH).fill_null(False)
-    is_candidate = is_open & ~is_hourly & ~codes.get("is_schema_date")
-    is_assumed = is_open & (is_hourly | times.mark_scheduled_events(unusual, is_candidate, events))
-    return unusual.with_columns(
-        day=pl.when(~pl.col("is_time") & ~is_assumed).then(_DAY), is_assumed=is_assumed
-    )
+    def read_midnights(self, all_days: Times) -> tuple[Times, Mask]:
+        """Return the day where 00:00 is a date, and `is_assumed`."""
+        stated, readings, clock, day = self._stated, self._readings, self.clock, all_days[self._indexes]
+        is_stated_date = readings["is_stated_date"] | (stated.midnight == "date")
+        is_time = (self._is_exact & ~is_stated_date) | readings["is_midnight_time"]
+        date_batch = readings["date_batch"]
+        is_date = np.where(np.isnan(date_batch), stated.midnight == "date", date_batch <= self._batches)
+        is_relative = clock.is_relative(self._has_offset_zero & ~self._is_calendar) | (
+            stated.times == "relative"
+        )
+        is_start = is_relative | (~self._is_calendar & (self._first_time == clock.time))
+        is_time |= calendar.is_origin(clock.time) & is_start & ~is_date
+        is_open = ~np.isnat(day) & ~is_time & ~is_date & ~self.is_birth
+        if stated.midnight:
+            return select_where(~is_time & ~is_open, day), np.zeros_like(is_open)
+        is_assumed = is_open & (is_relative | (readings["time_batch"] <= self._batches))
+        if (is_candidate := is_open & ~is_assumed & ~readings["is_schema_date"]).any():
+            is_assumed[is_candidate] = self._find_scheduled_events(self._indexes[is_candidate], all_days)
+        return select_where(~is_time & ~is_assumed, day), is_assumed
 
+    def _find_scheduled_events(self, candidates: Indexes, all_days: Times) -> Mask:
+        """Return whether each of `candidates` continues its subject's results on the hour, as known then."""
+        events, time = self._events, self._events.clock.time
+        earlier_times = np.subtract.outer(time[candidates], HOUR * np.array(SCHEDULE_HOURS))
+        distinct_times, earlier_ranks = np.unique(earlier_times.ravel(), return_inverse=True)
+        ranks, is_earlier = find_indexes(distinct_times.view(np.int64), time.view(np.int64))
+        instants = np.flatnonzero(is_earlier & ~events.clock.is_period & np.isnat(all_days))
+        if not len(instants):
+            return np.zeros(len(candidates), np.bool_)
+        series = self._subject_indexes * (events.code_numbers.max() + 1) + events.code_numbers
+        keys, known_time = (
+            series[instants] * len(distinct_times) + ranks[instants],
+            np.fmax(time, events.result_time),
+        )
+        order = np.lexsort((known_time[instants], keys))
+        candidate_keys = series[candidates, None] * len(distinct_times) + earlier_ranks.reshape(
+            earlier_times.shape
+        )
+        matches, is_matched = find_indexes(keys[order], candidate_keys)
+        is_known = known_time[instants[order[matches]]] <= known_time[candidates, None]
+        return np.asarray((is_matched & is_known).any(axis=1))
 
-def _select_defect(rules: DataRules, codes: CodeTable) -> pl.Expr:
-    """A maximum date, such as the end of an open stay, is no defect: it follows every prediction time."""
-    # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
-    is_placeholder = _IS_PLACEHOLDER & ~(_IS_AT_EPOCH_BIRTH & codes.get("mean").is_null())
-    is_placeholder &= rules.stated.times != "relative"
-    is_listed = times.select_start_time() == codes.get("placeholder_time")
-    is_placeholder |= (is_listed & (codes.get("placeholder_batch") <= _BATCH)).fill_null(False)
-    # A result time, which cannot precede the event, replaces a time that is unknown.
-    return (
-        pl.when(codes.get("has_literal_times") | _IS_EXACT | _HAS_RESULT_TIME)
-        .then(None)
-        .when(is_placeholder | (_TIME.is_null() & _RESULT_TIME.is_not_null()))
-        .then(pl.lit(PLACEHOLDER))
-        .when(_TIME.is_null(), codes.get("timed_batch") <= _BATCH)
-        .then(pl.lit(NO_TIME))
-    )
+    def find_defects(self, last_time: Times, is_at_birth: Mask) -> tuple[Mask, Mask]:
+        """Return which events have a placeholder for a time, and which others lack a time that they need.
+
+        A maximum date, such as the end of an open stay, is no defect: it follows every prediction time.
+        """
+        readings, time, result_time = self._readings, self.clock.time, self._events.result_time[self._indexes]
+        is_placeholder = calendar.is_past_placeholder(time, select_where(~self._is_calendar, last_time))
+        # In a stay that starts on 2000-01-01, the age 100 is a birth on 1900-01-01.
+        is_offset_stay = self._has_offset_zero & (last_time < calendar.OFFSET_LIMIT)
+        is_placeholder &= ~self.is_birth | (calendar.is_placeholder_birth(time) & ~is_offset_stay)
+        # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
+        is_placeholder &= ~(calendar.is_epoch(time) & is_at_birth & np.isnan(readings["mean"]))
+        is_placeholder &= self._stated.times != "relative"
+        is_listed = self.clock.start_time == readings["placeholder_time"]
+        is_placeholder |= is_listed & (readings["placeholder_batch"] <= self._batches)
+        is_placeholder |= np.isnat(time) & ~np.isnat(result_time)
+        # A result time, which cannot precede the event, replaces a time that is unknown.
+        has_result_time = ~np.isnat(result_time) & ~calendar.is_placeholder_date(result_time) & ~self.is_birth
+        is_checked = ~(readings["has_literal_times"] | self._is_exact | has_result_time)
+        lacks_time = np.isnat(time) & (readings["timed_batch"] <= self._batches)
+        return is_checked & is_placeholder, is_checked & ~is_placeholder & lacks_time

@@ -69,8 +69,9 @@ class Survey:
         is_placeholder = calendar.is_past_placeholder(_TIME, pl.col("last_time")) | calendar.is_maximum_date(
             _TIME
         )
-        is_real = ~is_placeholder & ~times.is_at_birth(pl.col("birth_time"))
-        rows = events.lazy().remove(pl.col("is_birth")).join(subjects.lazy(), "subject_id", "left")
+        is_real = ~is_placeholder & ~pl.col("is_at_birth")
+        joined = events.remove(pl.col("is_birth")).join(subjects, "subject_id", "left")
+        rows = joined.with_columns(is_at_birth=times.is_at_birth(joined)).lazy()
         rows = rows.with_columns(real_time=pl.when(is_real).then(_TIME))
         timed = rows.drop_nulls("real_time")
         instants = timed.remove(times.IS_PERIOD | pl.col("time_kind").eq_missing(EXACT))
@@ -277,7 +278,7 @@ def _count_clock_times(events: pl.LazyFrame) -> pl.LazyFrame:
 
 def _count_old_times(events: pl.LazyFrame) -> tuple[pl.LazyFrame, pl.LazyFrame]:
     """Count the events by year, and each year's most common time that is long before its subject's last."""
-    events = events.select("code", "subject_id", "last_time", time=times.select_start_time())
+    events = events.select("code", "subject_id", "last_time", time=times.START_TIME)
     events = events.with_columns(year=_TIME.dt.year())
     return events.group_by("code", "year").len("event_count"), (
         events.filter(pl.col("last_time") - timedelta(365 * _OUTLIER_YEAR_COUNT) > _TIME)

@@ -6,8 +6,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta, tzinfo
 
+import numpy as np
 import polars as pl
 
+from mtfed.data.rules.arrays import NULL_TIME, Times, find_indexes, select_where
 from mtfed.data.rules.records import DataRules, parse_zone
 from mtfed.data.store.facts import TIME_TYPE
 
@@ -42,38 +44,48 @@ class HospitalZones:
 
     @classmethod
     def from_events(cls, events: pl.DataFrame, rules: DataRules) -> "HospitalZones":
-        is_utc = rules.stated.times_in_utc or events["utc_offset_seconds"].count()
-        return cls.from_rules(rules) if is_utc else cls()
+        has_offsets = "utc_offset_seconds" in events and events["utc_offset_seconds"].count()
+        return cls.from_rules(rules) if rules.stated.times_in_utc or has_offsets else cls()
 
-    def compute_starts(self, days: pl.Series, *, is_latest: bool) -> pl.Series:
+    def compute_starts(self, days: Times, *, is_latest: bool) -> Times:
         """Return the earliest or the latest instant at which each local 00:00 in `days` may be."""
-        if not self.names or not days.count():
+        if not self.names:
             return days
-        distinct, choose = days.drop_nulls().unique(), max if is_latest else min
-        starts = [choose(_find_start(day, name) for name in self.names) for day in distinct]
-        return days.replace_strict(distinct, pl.Series(starts, dtype=TIME_TYPE), default=None)
+        choose = max if is_latest else min
+        starts = {day: choose(_find_start(day, name) for name in self.names) for day in _list_distinct(days)}
+        return _replace_times(days, starts)
 
-    def find_days(self, times: pl.Series) -> pl.Series:
+    def find_days(self, times: Times) -> Times:
         """Return the local 00:00 that each instant is in one of the zones, or else null."""
         return _replace_times(times, {start: day for start, day, _ in self._list_days(times)})
 
-    def find_day_ends(self, times: pl.Series) -> pl.Series:
+    def find_day_ends(self, times: Times) -> Times:
         """Return the latest start of the next day among the zones in which each instant is 00:00."""
         return _replace_times(times, dict(sorted((start, end) for start, _, end in self._list_days(times))))
 
-    def _list_days(self, times: pl.Series) -> list[tuple[datetime, datetime, datetime]]:
+    def _list_days(self, times: Times) -> list[tuple[datetime, datetime, datetime]]:
         """List the start, the local 00:00 and the end of each zone's days around `times`."""
         names = () if self.names == EXTREME_ZONES else self.names
-        dates = times.clip(*_TIME_RANGE).dt.truncate("1d").drop_nulls().unique()
-        days = {day + step * _DAY for day in dates for step in (0, 1)}
+        dates = times[~np.isnat(times)].clip(*np.array(_TIME_RANGE, times.dtype)).astype("M8[D]")
+        days = sorted({day + step * _DAY for day in _list_distinct(dates) for step in (0, 1)})
         return [
             (_find_start(day, name), day, _find_start(day + _DAY, name)) for day in days for name in names
         ]
 
 
-def _replace_times(times: pl.Series, replacements: Mapping[datetime, datetime]) -> pl.Series:
-    old, new = (pl.Series(list(values), dtype=TIME_TYPE) for values in (replacements, replacements.values()))
-    return times.replace_strict(old, new, default=None, return_dtype=TIME_TYPE)
+def _list_distinct(times: Times) -> list[datetime]:
+    distinct: list[datetime] = (
+        np.unique(times[~np.isnat(times)].view(np.int64)).view(times.dtype).astype(NULL_TIME.dtype).tolist()
+    )
+    return distinct
+
+
+def _replace_times(times: Times, replacements: Mapping[datetime, datetime]) -> Times:
+    if not replacements:
+        return np.full(len(times), NULL_TIME)
+    old, new = np.array(sorted(replacements.items()), NULL_TIME.dtype).T
+    indexes, is_found = find_indexes(old.view(np.int64), times.view(np.int64))
+    return select_where(is_found, new[indexes])
 
 
 @functools.lru_cache(maxsize=2**18)

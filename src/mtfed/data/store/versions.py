@@ -6,9 +6,10 @@ restores or erases that row does the same to its versions.
 
 import polars as pl
 
+from mtfed.data.rules.arrays import create_series
 from mtfed.data.rules.calendar import is_maximum_date
+from mtfed.data.rules.clock import compute_result_times
 from mtfed.data.rules.records import DataRules
-from mtfed.data.rules.times import compute_result_times
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.data.store.facts import EVENT_FACTS, TIME_TYPE, is_birth, select_period_end, subtract_offset
 
@@ -68,8 +69,6 @@ def attach_versions(rows: pl.DataFrame, versions: pl.DataFrame) -> pl.DataFrame:
 def expand_versions(events: pl.DataFrame, rules: DataRules) -> pl.DataFrame:
     """Add a row for each earlier version, with the `superseded_time` at which the next one is known."""
     events = events.with_columns(superseded_time=pl.lit(None, TIME_TYPE))
-    if not has_versions(events):
-        return events
     current = events.drop_nulls(VERSIONS_COLUMN).with_row_index("result_index")
     chains = pl.concat(
         [
@@ -79,7 +78,10 @@ def expand_versions(events: pl.DataFrame, rules: DataRules) -> pl.DataFrame:
     )
     zones = HospitalZones.from_events(events, rules)
     chains = chains.with_columns(
-        compute_result_times(chains, zones, is_midnight_time=rules.stated.midnight == "time")
+        create_series(
+            "result_time",
+            compute_result_times(chains, zones, is_midnight_time=rules.stated.midnight == "time"),
+        )
     )
     key = ["result_index", "result_time"]
     ends = chains.select(key).unique().sort(key)
