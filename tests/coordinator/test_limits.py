@@ -235,7 +235,9 @@ async def test_a_client_that_reads_no_response_loses_its_connection(monkeypatch)
         connections.append(request.protocol)
         return web.Response(body=bytes(64 * 1024**2))
 
-    application = web.Application(middlewares=[serving.create_error_middleware(Metrics())])
+    application = web.Application(
+        middlewares=[serving.create_error_middleware(serving.RequestOutcomes(Metrics()))]
+    )
     application.router.add_get("/", send_large_response)
     async with TestServer(application) as server:
         _, writer = await asyncio.open_connection(server.host, server.port)

@@ -83,7 +83,9 @@ async def test_replicas_repair_each_other_and_alert_on_a_blob_that_none_has(star
     replicas = list(cluster.replicas.values())
     repairable_key, lost_key = (records.get_step_key(cluster.rounds[number].version) for number in (2, 3))
     await cluster.wait_until(
-        lambda: all(list_round_numbers(replica, BlobKind.UPDATE) == {4, 5, 6} for replica in replicas),
+        lambda: (
+            set().union(*(list_round_numbers(replica, BlobKind.UPDATE) for replica in replicas)) == {4, 5, 6}
+        ),
         "the payloads of the older rounds to be deleted",
     )
     expected = get_replica_blob_path(replicas[0], repairable_key).read_bytes()

@@ -34,7 +34,9 @@ async def test_a_ready_replica_has_repaired_every_retained_blob(start_cluster):
         replica_count=3, site_count=2, last_version=last_version, options=ENDLESS_CYCLE.cluster
     )
     await cluster.wait_for_version(last_version)
-    replica, peer, _ = cluster.replicas.values()
+    _, peer, replica = sorted(
+        cluster.replicas.values(), key=lambda item: len(list_blob_paths(item, BlobKind.UPDATE))
+    )
     last_round = cluster.last_round
     await cluster.wait_until(
         lambda: all(last_round in list_round_numbers(item, BlobKind.OPTIMIZER) for item in (replica, peer)),

@@ -6,7 +6,7 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL
 from mtfed.simulation.members import SiteOptions
-from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
+from mtfed.storage.blobs import BlobStore, adopt_files, get_blob_path, list_blob_keys
 from mtfed.storage.records import get_migration_key, get_snapshot_key
 from tests.formats.sample import run_in_background
 from tests.site.federation import wait_until
@@ -65,7 +65,12 @@ async def test_a_replaced_or_cancelled_migration_is_deleted(start_cluster, small
 def test_a_blob_that_is_stored_again_is_no_longer_marked_for_deletion(tmp_path):
     blobs, key = BlobStore(tmp_path), get_migration_key(hash_bytes(b"step"))
     (path := blobs.temporary_directory / "received").write_bytes(b"step")
-    for store_blob in (lambda: blobs.put_blob(key, b"step"), lambda: blobs.adopt_files({path: key})):
+
+    def adopt_file():
+        with blobs.track_adoption([key]):
+            adopt_files(tmp_path, {path: key})
+
+    for store_blob in (lambda: blobs.put_blob(key, b"step"), adopt_file):
         assert blobs.mark_blob(key) and not blobs.mark_blob(key)
         store_blob()
         blobs.delete_marked_blob(key)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import http.client
 import resource
 import socket
 import ssl
@@ -11,12 +10,11 @@ import sys
 import warnings
 
 import pytest
-import uvloop
-from aiohttp import web
 
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.admin.rotation import rotate_authority
-from mtfed.coordinator.replica import _start_listeners, run_replica
+from mtfed.coordinator.api.listeners import bind_listeners, start_listening
+from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, MtfedError
@@ -98,35 +96,25 @@ async def test_a_site_can_be_invited_before_the_replica_has_compiled_its_kernels
     assert path.exists()
 
 
-async def list_listening_addresses(host, port):
-    runner = web.AppRunner(web.Application())
-    await runner.setup()
-    try:
-        await _start_listeners(runner, host, port, None)
-        return set(runner.addresses)
-    finally:
-        await runner.cleanup()
-
-
-def test_a_port_that_is_taken_between_bind_and_listen_is_reported(address, monkeypatch):
+def test_a_port_that_is_taken_between_bind_and_listen_is_reported(address):
     """With `SO_REUSEADDR` two processes can bind one port on Linux, and only the second `listen` fails."""
-    duplicate_socket = socket.fromfd
-    with socket.socket() as competitor:
-        competitor.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        competitor.bind((address.host, address.port))
-
-        def listen_and_duplicate(*arguments):
-            competitor.listen()
-            return duplicate_socket(*arguments)
-
-        monkeypatch.setattr(socket, "fromfd", listen_and_duplicate)
+    with (
+        bind_listeners(address.host, address.port) as first,
+        bind_listeners(address.host, address.port) as second,
+    ):
+        start_listening(first)
         with pytest.raises(ConfigurationError, match=f"cannot listen on {address.host}:{address.port}"):
-            uvloop.run(list_listening_addresses(address.host, address.port))
+            start_listening(second)
 
 
-def test_an_address_that_the_resolver_repeats_is_served(address):
-    addresses = uvloop.run(list_listening_addresses([address.host] * 2, address.port))
-    assert addresses == {(address.host, address.port)}
+def test_an_address_that_the_resolver_repeats_is_served(address, monkeypatch):
+    resolve_host = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda *arguments, **options: 2 * resolve_host(*arguments, **options)
+    )
+    with bind_listeners(address.host, address.port) as listeners:
+        start_listening(listeners)
+        assert [listener.getsockname() for listener in listeners] == [(address.host, address.port)]
 
 
 async def test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_server(paths, tmp_path, address):
@@ -143,11 +131,7 @@ async def test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_serve
             assert early.recv(1) == b"", "the restart closes the established connection"
             await wait_for_status(tmp_path / "admin", are_replicas_ready)
 
-            client = stack.enter_context(contextlib.closing(http.client.HTTPConnection(address.host)))
-            client.sock = context.wrap_socket(late, server_hostname=address.host)
-            client.request("GET", "/readyz")
-            with pytest.raises(ConnectionError):
-                client.getresponse().close()
+            assert late.recv(1) == b"", "the restart closes the connection that has no handshake yet"
 
 
 async def test_a_server_in_a_test_leaks_no_socket_that_it_accepts_while_it_closes():

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.admin.audit import audit_federation
+from mtfed.coordinator.blobs.piece_writer import PieceWriter
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import Receiver
 from mtfed.coordinator.cluster.peer_api import (
@@ -19,6 +20,7 @@ from mtfed.coordinator.cluster.peer_api import (
     StoreBlobRequest,
     StorePiecesRequest,
 )
+from mtfed.coordinator.processes.jobs import JobPool
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.client import call_endpoint
 from mtfed.protocol.cluster import BlobKey, BlobKind, Service
@@ -60,7 +62,7 @@ def count_partial_files(blobs):
 
 
 async def test_blob_is_stored_only_at_its_last_piece_despite_repeats_and_gaps(blobs):
-    receiver = Receiver(blobs)
+    receiver = Receiver(PieceWriter(blobs, JobPool()))
     offsets = [await receive_piece(receiver, create_piece(offset)) for offset in (0, 20, 10, 0, 10)]
     assert offsets == [10, 10, 20, 20, 20]
     assert not blobs.contains_blob(KEY)
@@ -69,7 +71,7 @@ async def test_blob_is_stored_only_at_its_last_piece_despite_repeats_and_gaps(bl
 
 
 async def test_corrupt_transfer_is_refused_and_does_not_affect_another_of_the_same_key(blobs):
-    receiver = Receiver(blobs)
+    receiver = Receiver(PieceWriter(blobs, JobPool()))
     for offset in (0, 10):
         await receive_piece(receiver, create_piece(offset))
         await receive_piece(receiver, create_piece(offset, data=bytes(30), transfer_id="second", slot="b"))
@@ -82,7 +84,7 @@ async def test_corrupt_transfer_is_refused_and_does_not_affect_another_of_the_sa
 
 
 async def test_abandoned_transfers_take_one_file_per_slot_until_their_round_finishes(blobs):
-    receiver = Receiver(blobs)
+    receiver = Receiver(PieceWriter(blobs, JobPool()))
     for index in range(20):
         await receive_piece(receiver, create_piece(0, transfer_id=str(index), slot="ab"[index % 2]))
     receiver.discard_transfers(4)
@@ -93,7 +95,7 @@ async def test_abandoned_transfers_take_one_file_per_slot_until_their_round_fini
 
 
 async def test_transfer_has_one_writer_and_leaves_no_file_if_discarded_during_a_write(blobs):
-    receiver = Receiver(blobs)
+    receiver = Receiver(PieceWriter(blobs, JobPool()))
     writes = [asyncio.create_task(receive_piece(receiver, create_piece(0))) for _ in range(2)]
     await asyncio.sleep(0)
     receiver.discard_transfers(5)
@@ -126,7 +128,7 @@ async def test_a_partial_blob_on_a_read_only_disk_is_discarded_without_an_error(
     def fail_deletion(path, **_):
         raise OSError(errno.EROFS, os.strerror(errno.EROFS), str(path))
 
-    receiver, is_discarded = Receiver(blobs), False
+    receiver, is_discarded = Receiver(PieceWriter(blobs, JobPool())), False
     await receive_piece(receiver, create_piece(0))
     with monkeypatch.context() as patch, contextlib.suppress(OSError):
         patch.setattr(Path, "unlink", fail_deletion)
@@ -168,7 +170,7 @@ async def test_a_catch_up_skips_a_later_snapshot_but_not_the_initial_one(blobs):
                 raise UnavailableError("no response")
             return ErrorCode.NOT_CAUGHT_UP
 
-    replicator = Replicator(blobs, CatchingUpPeers())
+    replicator = Replicator(blobs, CatchingUpPeers(), JobPool())
     initial, later = (
         BlobKey(kind=BlobKind.SNAPSHOT, round_number=number, digest=KEY.digest) for number in (0, 64)
     )

@@ -10,7 +10,7 @@ import pytest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import ConfigurationError, StorageError, VerificationError
-from mtfed.storage.blobs import BlobStore
+from mtfed.storage.blobs import BlobStore, adopt_files
 from mtfed.storage.files import lock_directory, write_atomically
 
 DATA = np.arange(100_000, dtype=np.float32).tobytes()
@@ -75,8 +75,19 @@ def test_a_file_is_adopted_and_a_restart_clears_temporary_files(blobs, tmp_path)
     BlobStore(tmp_path / "blobs")
     assert list_files(tmp_path) == []
     path.write_bytes(DATA)
-    blobs.adopt_files({path: KEY})
+    adopt_files(blobs.directory, {path: KEY})
     assert list_files(tmp_path) == [blobs.get_path(KEY)]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_an_adopted_blob_is_known_unless_it_was_deleted_meanwhile(blobs, is_deleted):
+    (path := blobs.temporary_directory / "upload").write_bytes(DATA)
+    with blobs.track_adoption([KEY]) as adopted_keys:
+        adopt_files(blobs.directory, {path: KEY})
+        adopted_keys.append(KEY)
+        if is_deleted:
+            blobs.delete_blob(KEY)
+    assert (blobs.is_known(KEY), blobs.take_missing_paths()) == (not is_deleted, [])
 
 
 def test_concurrent_writers_never_expose_a_partial_blob(blobs):

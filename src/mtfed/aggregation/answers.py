@@ -1,7 +1,7 @@
 """The coordinator's side of `mtfed.masking`: forwarding envelopes, and reading the key holders' answers."""
 
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import UNSET, UnsetType
@@ -11,7 +11,7 @@ from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.admin_api import format_names
-from mtfed.protocol.base import Buffer, decode
+from mtfed.protocol.base import Buffer, Struct, decode
 from mtfed.protocol.errors import (
     ClassMinimumError,
     ErrorCode,
@@ -21,10 +21,15 @@ from mtfed.protocol.errors import (
     RequestError,
     RoundRefusedError,
 )
-from mtfed.protocol.masking import ENCODER_SEGMENT, REQUIRED_ANSWER_COUNT, Answer, Envelope, MaskingTerms
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    REQUIRED_ANSWER_COUNT,
+    Answer,
+    Envelope,
+    MaskingTerms,
+    ProofClaim,
+)
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
-from mtfed.updates.assignments import create_assignment
-from mtfed.updates.limits import compute_exponent_limit
 
 _ANSWER_OVERHEAD = 4 * 1024**2
 """A bound on the names in an answer."""
@@ -69,30 +74,36 @@ def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
     return plan.masking
 
 
-def extract_envelopes(plan: RoundPlan, receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
-    """Return each key holder's envelope of a validated update."""
-    update, terms = decode(payload, Update), plan.masking
-    assert terms is not None, f"round {plan.round_number} has no masks"
-    assignment = create_assignment(plan, receipt.site_id, seconds_remaining=0)
+class UpdateEnvelopes(Struct, frozen=True, array_like=True):
+    """What the key holders receive of one update."""
+
+    ciphertexts: tuple[bytes, ...]
+    proof_claims: dict[str, ProofClaim]
+
+    def select_envelope(self, receipt: Receipt, holder_index: int) -> Envelope:
+        return Envelope(
+            site_id=receipt.site_id,
+            update_digest=receipt.digest,
+            tasks=receipt.summary.tasks,
+            ciphertext=self.ciphertexts[holder_index],
+            proof_claims=self.proof_claims,
+        )
+
+
+def extract_envelopes(
+    terms: MaskingTerms, update: Update, exponent_limits: Mapping[str, int]
+) -> UpdateEnvelopes:
+    """`update` is validated, and `exponent_limits` are those of `UpdateSum.add_update`."""
     claims = {
         name: create_claim(
             name,
             unpack_residues(update.segments[name], terms.segments[name].bits),
             proof,
-            exponent_limit=compute_exponent_limit(assignment, name),
+            exponent_limit=exponent_limits[name],
         )
         for name, proof in update.range_proofs.items()
     }
-    return tuple(
-        Envelope(
-            site_id=receipt.site_id,
-            update_digest=receipt.digest,
-            tasks=receipt.summary.tasks,
-            ciphertext=ciphertext,
-            proof_claims=claims,
-        )
-        for ciphertext in update.envelopes
-    )
+    return UpdateEnvelopes(update.envelopes, claims)
 
 
 def get_answer_size(terms: MaskingTerms) -> int:

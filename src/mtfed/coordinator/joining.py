@@ -63,6 +63,7 @@ async def catch_up_replica(
         update_keys = [
             records.get_update_key(receipt) for receipt in (*view.receipts.values(), *view.answers.values())
         ]
+        update_keys = await replicator.select_required_updates(update_keys)
         # These are legitimately gone if the round has finished and expired in the meantime.
         await replicator.repair_blobs([records.get_plan_key(record), *update_keys])
     await repair.repair_all_blobs()

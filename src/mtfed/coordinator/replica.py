@@ -13,22 +13,25 @@ import socket
 import ssl
 import sys
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import aiohttp
 import uvloop
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from mtfed import codec
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.admin_access import AdminAccess
 from mtfed.coordinator.api.admin_routes import AdminRoutes
+from mtfed.coordinator.api.authentication import SiteAuthenticator
+from mtfed.coordinator.api.dispatch import SiteService
 from mtfed.coordinator.api.drain_route import create_drain_route
+from mtfed.coordinator.api.frontend_messages import Start
 from mtfed.coordinator.api.health_routes import create_health_routes
+from mtfed.coordinator.api.listeners import INTERNAL_HOST, bind_listeners, serve_routes
 from mtfed.coordinator.api.peer_routes import create_peer_routes
 from mtfed.coordinator.api.site_routes import SiteRoutes
 from mtfed.coordinator.api.status import StatusReporter
@@ -50,19 +53,22 @@ from mtfed.coordinator.dashboard.source import ReplicaSource
 from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.availability import monitor_event_loop, require_availability
+from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
+from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
+from mtfed.coordinator.workers import Workers, WorkerSockets, attach_workers, fork_workers
 from mtfed.learning.whitening import compile_whitening_kernels
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
-from mtfed.protocol.errors import ConfigurationError, MtfedError, UnavailableError
-from mtfed.protocol.masking import KEY_HOLDER_COUNT
+from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.roles import Role
 from mtfed.runtime.allocator import reuse_large_buffers
 from mtfed.runtime.concurrency import count_usable_cpus
@@ -73,16 +79,12 @@ from mtfed.storage.metadata import MetadataStore
 from mtfed.storage.supervisor import EtcdSupervisor
 
 _IO_THREAD_COUNT = 32
-_CONNECTION_BACKLOG = 4096
-_LISTENER_COUNT = 16
-"""uvloop accepts one connection per listener and iteration, which under load would time out new sites."""
+_LOCK_TIMEOUT_SECONDS = 2.0
+"""The workers of a killed replica keep its lock for a moment."""
 _COLLECTION_THRESHOLD = 50_000
 """At the default of 700 allocations, the objects of each held request survive into the old generation."""
 _SWITCH_INTERVAL_SECONDS = 0.0005
 """The event loop releases the GIL for each TLS record, and a busy thread keeps it for this long."""
-_READ_BUFFER_SIZE = 2 * 1024**2
-"""A connection delivers at most twice this much in one iteration of the event loop."""
-_IDLE_CONNECTION_SECONDS = 120.0
 _KERNEL_LOAD_TIMEOUT_SECONDS = 3.0
 """Cached kernels load within this time. Compiling them outlasts an administration command's retries."""
 
@@ -90,10 +92,10 @@ _logger = logging.getLogger(__name__)
 
 
 def serve_replica(directory: Path) -> None:
-    """Run the replica in `directory` until SIGTERM or SIGINT."""
+    """Run the replica in `directory`, with worker processes, until SIGTERM or SIGINT."""
 
     async def run_until_signal() -> None:
-        task = asyncio.create_task(run_replica(directory))
+        task = asyncio.create_task(_run_replica(paths, configuration, listeners, sockets))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
@@ -105,12 +107,18 @@ def serve_replica(directory: Path) -> None:
 
     raise_open_file_limit()
     reuse_large_buffers()
-    kernel_thread = threading.Thread(target=prepare_kernels)
-    kernel_thread.start()
-    kernel_thread.join(_KERNEL_LOAD_TIMEOUT_SECONDS)
     gc.set_threshold(_COLLECTION_THRESHOLD)
-    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
-    uvloop.run(run_until_signal())
+    with (
+        _acquire_directory(directory) as (paths, configuration, listeners),
+        fork_workers(
+            paths, listeners, cpu_count=configuration.thread_count or count_usable_cpus()
+        ) as sockets,
+    ):
+        kernel_thread = threading.Thread(target=prepare_kernels)
+        kernel_thread.start()
+        kernel_thread.join(_KERNEL_LOAD_TIMEOUT_SECONDS)
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+        uvloop.run(run_until_signal())
 
 
 def compile_kernels() -> None:
@@ -120,28 +128,53 @@ def compile_kernels() -> None:
 
 
 async def run_replica(directory: Path) -> None:
-    """Run the replica in `directory` until it is cancelled."""
+    """Run the replica in `directory` until it is cancelled. Its workers run in this process."""
+    with _acquire_directory(directory) as (paths, configuration, listeners):
+        await _run_replica(paths, configuration, listeners, None)
+
+
+@contextlib.contextmanager
+def _acquire_directory(
+    directory: Path,
+) -> Iterator[tuple[ReplicaPaths, ReplicaConfiguration, list[socket.socket]]]:
+    """Lock `directory`, and bind its API port."""
     paths = ReplicaPaths(directory.absolute())
     configuration = read_toml(paths.configuration, ReplicaConfiguration)
+    address = configuration.get_listen_address()
+    with (
+        lock_directory(paths.root, timeout_seconds=_LOCK_TIMEOUT_SECONDS),
+        bind_listeners(address.host, address.port + Service.API) as listeners,
+    ):
+        yield paths, configuration, listeners
+
+
+async def _run_replica(
+    paths: ReplicaPaths,
+    configuration: ReplicaConfiguration,
+    listeners: Sequence[socket.socket],
+    sockets: WorkerSockets | None,
+) -> None:
     executor = ThreadPoolExecutor((configuration.thread_count or count_usable_cpus()) + _IO_THREAD_COUNT)
     asyncio.get_running_loop().set_default_executor(executor)
-    with lock_directory(paths.root):
-        try:
+    try:
+        async with attach_workers(paths, listeners, sockets) as workers:
             while True:
-                await _run_until_authority_changes(paths, configuration)
+                await _run_until_authority_changes(paths, configuration, workers)
                 _logger.info("restarting, because %s has changed", paths.ca_certificate)
-        except* (MtfedError, OSError) as errors:
-            error: BaseException = errors
-            while isinstance(error, BaseExceptionGroup):
-                error = error.exceptions[0]
-            raise error from None
+    except* (MtfedError, OSError) as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
 
 
-async def _run_until_authority_changes(paths: ReplicaPaths, configuration: ReplicaConfiguration) -> None:
+async def _run_until_authority_changes(
+    paths: ReplicaPaths, configuration: ReplicaConfiguration, workers: Workers
+) -> None:
     client_context = tls.create_client_context(paths)
     connector = aiohttp.TCPConnector(ssl=client_context, limit=0)
     async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as tasks:
-        replica = _Replica(paths, configuration, session)
+        replica = _Replica(paths, configuration, session, workers)
         serving_task = tasks.create_task(replica.serve_requests())
         await replica.wait_for_authority_change(client_context)
         serving_task.cancel()
@@ -151,13 +184,19 @@ class _Replica:
     """Creates the components and connects them. Each receives only those that it uses."""
 
     def __init__(
-        self, paths: ReplicaPaths, configuration: ReplicaConfiguration, session: aiohttp.ClientSession
+        self,
+        paths: ReplicaPaths,
+        configuration: ReplicaConfiguration,
+        session: aiohttp.ClientSession,
+        workers: Workers,
     ) -> None:
         timeout_seconds = configuration.leader_timeout_seconds
         thread_count = configuration.thread_count or count_usable_cpus()
         self._paths = paths
         self._configuration = configuration
         self._session = session
+        self._frontends = workers.frontends
+        self._admission = AdmissionQueue()
         self._alerts = alerts = Alerts()
         self._metrics = metrics = Metrics()
 
@@ -166,11 +205,12 @@ class _Replica:
             minimum_extension_seconds=configuration.minimum_extension_seconds,
         )
         self._credentials = credentials = Credentials(paths, configuration, view)
+        credentials.on_certificate_loaded = workers.frontends.reload_certificate
         self._peers = peers = Peers(paths, configuration, session)
         self._election = election = Election(view, peers, timeout_seconds=timeout_seconds)
         self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
-        self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
+        self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers, workers.jobs)
         self._disk_monitor = DiskMonitor(replicator.blobs, peers, election)
         history = History(view, replicator)
         listings = Listings(history, replicator)
@@ -178,10 +218,11 @@ class _Replica:
         repair = BlobRepair(view, history, replicator, retention, alerts)
 
         self._monitor = monitor = SiteMonitor(view, peers)
-        aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
-        ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
-        answer_ingest = AnswerIngest(view, history, replicator, metrics, thread_count=KEY_HOLDER_COUNT)
-        follower = RoundFollower(view, election, history, replicator, aggregator, metrics)
+        collector = UpdateCollector(history, replicator, peers, workers.jobs)
+        aggregator = Aggregator(history, replicator, collector, alerts, thread_count=thread_count)
+        ingest = Ingest(view, history, replicator, peers, metrics)
+        answer_ingest = AnswerIngest(view, history, replicator, peers, metrics)
+        follower = RoundFollower(view, election, history, collector, aggregator, metrics)
         committer = RoundCommitter(view, history, replicator, aggregator, credentials, metrics)
         migrator = Migrator(view, history, replicator, aggregator, committer)
 
@@ -234,20 +275,24 @@ class _Replica:
             create_drain_route(health, view, status, access),
             *create_trust_routes(configuration, view, history, credentials, access),
         ]
-        self._peer_routes = create_peer_routes(health, replicator, monitor, self._disk_monitor)
-        self._api_routes = [
-            *SiteRoutes(
-                health,
-                view,
-                history,
-                replicator,
-                peers,
-                credentials,
-                monitor,
-                ingest,
-                answer_ingest,
-                metrics,
-            ).create_routes(),
+        self._peer_routes = create_peer_routes(
+            health, replicator, monitor, self._disk_monitor, collector, (ingest, answer_ingest)
+        )
+        self._site_routes = SiteRoutes(
+            health,
+            view,
+            history,
+            replicator,
+            peers,
+            credentials,
+            monitor,
+            ingest,
+            answer_ingest,
+            EnvelopeRelay(view, history, collector),
+            self._admission,
+            SiteAuthenticator(view, configuration.federation_id, workers.frontends.broadcast_message),
+        )
+        self._internal_routes = [
             *admin_routes,
             *create_health_routes(
                 health,
@@ -272,7 +317,7 @@ class _Replica:
 
     async def serve_requests(self) -> None:
         async with (
-            self._serve_routes(Service.API, self._api_routes, self._credentials.api_context),
+            self._serve_api(),
             asyncio.TaskGroup() as tasks,
         ):
             if self._configuration.metadata_store == "sqlite":
@@ -289,11 +334,7 @@ class _Replica:
                 session=self._session,
             )
             tasks.create_task(monitor_supervisor(self._alerts, supervisor))
-            peer_routes = [*self._peer_routes, *supervisor.routes]
-            async with (
-                self._serve_routes(Service.PEER, peer_routes, self._credentials.peer_context),
-                supervisor.drain.drain_on_cancellation(),
-            ):
+            async with self._serve_peers(supervisor.routes), supervisor.drain.drain_on_cancellation():
                 while True:
                     async with supervisor.run(self._catch_up) as store:
                         await self._serve_as_member(store, wait_until_failed=supervisor.wait_until_failed)
@@ -313,7 +354,11 @@ class _Replica:
                     group.create_task(self._view.notify_disconnections()),
                     group.create_task(self._election.run_election()),
                     group.create_task(self._disk_monitor.monitor_disk()),
-                    group.create_task(monitor_event_loop(self._monitor, self._alerts)),
+                    group.create_task(
+                        monitor_event_loop(
+                            self._monitor, self._admission, self._frontends.probe_delay, self._alerts
+                        )
+                    ),
                     group.create_task(self._monitor.monitor_sites()),
                     group.create_task(self._status.monitor_site_alerts()),
                     group.create_task(self._create_driver().drive_rounds()),
@@ -328,58 +373,34 @@ class _Replica:
             self._replicator.incarnation = None
 
     @contextlib.asynccontextmanager
-    async def _serve_routes(
-        self, service: Service, routes: Iterable[web.RouteDef], context: ssl.SSLContext
-    ) -> AsyncIterator[None]:
-        maximum_size = serving.MAXIMUM_REQUEST_SIZE if service is Service.API else peer_api.MAXIMUM_BLOB_SIZE
+    async def _serve_api(self) -> AsyncIterator[None]:
+        """The frontends pass on the sites' requests as messages, and all others to a loopback port."""
+        outcomes = serving.RequestOutcomes(
+            self._metrics, disconnects_if_unavailable=bool(self._peers.get_names())
+        )
+        service = SiteService(self._site_routes.handle_request, outcomes, self._metrics.downloaded_bytes.inc)
+        with bind_listeners(INTERNAL_HOST, 0) as listeners:
+            start = Start(self._configuration.federation_id, listeners[0].getsockname()[1])
+            async with (
+                serve_routes(
+                    self._internal_routes,
+                    listeners,
+                    outcomes,
+                    maximum_request_size=serving.MAXIMUM_REQUEST_SIZE,
+                ),
+                self._frontends.serve_api(service, start),
+            ):
+                yield
 
-        @web.middleware
-        async def disconnect_after_stop(request: web.Request, handler: Handler) -> web.StreamResponse:
-            """`runner.cleanup` does not close a connection whose TLS handshake is still in progress."""
-            if runner.sites:
-                return await handler(request)
-            if request.transport is not None:
-                request.transport.abort()
-            raise UnavailableError("the server has stopped")
-
-        translate_errors = serving.create_error_middleware(
-            self._metrics, disconnects_if_unavailable=service is Service.API and bool(self._peers.get_names())
-        )
-        application = web.Application(
-            middlewares=[translate_errors, disconnect_after_stop],
-            client_max_size=maximum_size,
-        )
-        application.add_routes(routes)
-        runner = web.AppRunner(
-            application,
-            access_log=None,
-            auto_decompress=False,
-            keepalive_timeout=_IDLE_CONNECTION_SECONDS,
-            shutdown_timeout=0.1,
-            read_bufsize=_READ_BUFFER_SIZE,
-        )
-        await runner.setup()
+    @contextlib.asynccontextmanager
+    async def _serve_peers(self, supervisor_routes: Iterable[web.RouteDef]) -> AsyncIterator[None]:
         address = self._configuration.get_listen_address()
-        try:
-            await _start_listeners(runner, address.host, address.port + service, context)
-            yield
-        finally:
-            await runner.cleanup()
-
-
-async def _start_listeners(runner: web.AppRunner, host: str, port: int, context: ssl.SSLContext) -> None:
-    """Bind every address of `host`, and listen on duplicates of each socket."""
-    loop = asyncio.get_running_loop()
-    try:
-        binding = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
-        with contextlib.closing(binding):
-            # The resolver can repeat an address, and only one socket can listen on it.
-            for bound in {bound.getsockname(): bound for bound in binding.sockets}.values():
-                with socket.fromfd(bound.fileno(), bound.family, bound.type) as listener:
-                    listener.listen(_CONNECTION_BACKLOG)  # uvloop would ignore an error of its own call.
-                    for _ in range(_LISTENER_COUNT):
-                        await web.SockSite(
-                            runner, listener.dup(), ssl_context=context, backlog=_CONNECTION_BACKLOG
-                        ).start()
-    except OSError as error:
-        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+        with bind_listeners(address.host, address.port + Service.PEER) as listeners:
+            async with serve_routes(
+                [*self._peer_routes, *supervisor_routes],
+                listeners,
+                serving.RequestOutcomes(self._metrics),
+                maximum_request_size=peer_api.MAXIMUM_BLOB_SIZE,
+                context=self._credentials.peer_context,
+            ):
+                yield

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from mtfed.codec.residues import Residues
 from mtfed.masking.envelopes import open_envelope
 from mtfed.masking.range_proofs import get_pad_terms, is_bound_proven, open_claim
-from mtfed.masking.shares import create_share, generate_stream
+from mtfed.masking.shares import StreamGenerator, create_share
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.masking import (
@@ -17,9 +17,9 @@ from mtfed.protocol.masking import (
     ClassCounts,
     EncoderPart,
     Envelope,
-    EnvelopeContents,
     KeyOffer,
     MaskingTerms,
+    SecretBound,
     has_dominant_site,
     has_trainer_quorum,
 )
@@ -59,31 +59,38 @@ class HeldRound:
             try:
                 contents = open_envelope(self.terms, envelope, self._private_key)
                 self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
+                generators = list(map(StreamGenerator, contents.seeds))
                 for name in {ENCODER_SEGMENT, *envelope.tasks}:
                     self._classes[name].append(contents.classes)
-                    self._add_streams(envelope, name, contents)
+                    self._add_streams(envelope, name, contents.bounds.get(name), generators)
             except FormatError:
                 self._unreadable_sites.append(envelope.site_id)
 
-    def _add_streams(self, envelope: Envelope, name: str, contents: EnvelopeContents) -> None:
+    def _add_streams(
+        self, envelope: Envelope, name: str, bound: SecretBound | None, generators: Sequence[StreamGenerator]
+    ) -> None:
         """Also verify the segment's range proof, or raise `FormatError` if it is invalid."""
-        segment = self.terms.segments[name]
-        claim, bound = envelope.proof_claims.get(name), contents.bounds.get(name)
+        segment, claim = self.terms.segments[name], envelope.proof_claims.get(name)
         if claim is None or bound is None:
             raise FormatError(f"the envelope of site {envelope.site_id} lacks a range proof")
-        streams = [generate_stream(seed, name, segment) for seed in contents.seeds]
+        streams = [generator.generate_stream(name, segment) for generator in generators]
         opened = open_claim(
             name,
             claim,
             bound,
             holder_index=self._index,
             streams=[stream[: segment.length] for stream in streams],
-            pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in contents.seeds],
+            pad_streams=[
+                generator.generate_stream(*get_pad_terms(name, segment)) for generator in generators
+            ],
         )
         if not is_bound_proven(opened, claim, bound.exponent):
             self._out_of_range_sites.add(envelope.site_id)
         for stream, sums in zip(streams, self._sums, strict=True):
-            sums[name] = sums[name] + stream if name in sums else stream
+            if name in sums:
+                sums[name] += stream
+            else:
+                sums[name] = stream.copy()
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""

@@ -14,10 +14,12 @@ See journal/correct-sites-named-as-faulty.md.
 
 import secrets
 from collections.abc import Sequence
+from typing import Any
 
 import blake3
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, count_zero_bits
 from mtfed.protocol.base import Buffer, encode
@@ -65,11 +67,11 @@ def create_proof(
     pads[np.arange(trial_count), orders % 2] -= width
     masked_pads = sum(pad_streams, pads.ravel()).tobytes()
     challenge = _compute_challenge(sum(streams, residues), masked_pads)
-    _, trials = _split_trials(name, challenge)
-    sums = _draw_values(name, residues, challenge) + width // 2 + pads[trials, 0]
+    trials = _Trials(name, challenge, len(residues))
+    sums = trials.draw_values(residues) + width // 2 + pads[trials.summed, 0]
     choices = (sums >= width).astype(np.uint8).tobytes()
     openings = [
-        _open_trials(name, stream, pad_stream, challenge, choices).tobytes()
+        trials.open_values(stream, pad_stream, choices).tobytes()
         for stream, pad_stream in zip(streams, pad_streams, strict=True)
     ]
     first, second, third = map(_compute_digest, openings)
@@ -95,11 +97,12 @@ def create_claim(
 ) -> ProofClaim:
     challenge = _compute_challenge(masked_residues, proof.masked_pads)
     pads = np.frombuffer(proof.masked_pads, masked_residues.dtype)
+    trials = _Trials(name, challenge, len(masked_residues))
     return ProofClaim(
         challenge=challenge,
         choices=proof.choices,
         opening_digests=proof.opening_digests,
-        masked_opening=_open_trials(name, masked_residues, pads, challenge, proof.choices).tobytes(),
+        masked_opening=trials.open_values(masked_residues, pads, proof.choices).tobytes(),
         exponent_limit=exponent_limit,
     )
 
@@ -114,25 +117,27 @@ def open_claim(
     pad_streams: Sequence[Residues],
 ) -> Residues:
     """Unmask the trials with a key holder's two streams. Raise `FormatError` if the site misstates one."""
+    trials = _Trials(name, claim.challenge, len(streams[0]))
     openings = [bound.missing_opening] + [
-        _open_trials(name, stream, pad_stream, claim.challenge, claim.choices).tobytes()
+        trials.open_values(stream, pad_stream, claim.choices).tobytes()
         for stream, pad_stream in zip(streams, pad_streams, strict=True)
     ]
     for index, opening in enumerate(openings, holder_index):
         has_digest = _compute_digest(opening) == claim.opening_digests[index % KEY_HOLDER_COUNT]
         if not has_digest or len(opening) != len(claim.masked_opening):
             raise FormatError(f"the range proof of {name or 'the encoder'} does not fit its seeds")
-    opened, *masks = (np.frombuffer(data, streams[0].dtype) for data in (claim.masked_opening, *openings))
-    return np.asarray(opened - sum(masks))
+    terms = np.frombuffer(b"".join([claim.masked_opening, *openings]), streams[0].dtype).reshape(4, -1)
+    return np.asarray(terms[0] - terms[1] - terms[2] - terms[3])
 
 
 def is_bound_proven(opened: Residues, claim: ProofClaim, exponent: int) -> bool:
     """Return whether the values of `open_claim` show the bound `2 ** exponent`, within its limit."""
     width, sum_count = _get_width(exponent, opened.itemsize), len(claim.choices)
-    pads = np.sort(opened[:-sum_count].reshape(-1, 2), axis=1)
-    are_pads_valid = np.all(pads[:, 0] < width) and np.all(pads[:, 0] - width == pads[:, 1])
-    are_sums_valid = np.all(opened[-sum_count:] + width // 2 < width)
-    return bool(are_pads_valid and are_sums_valid) and exponent <= claim.exponent_limit
+    modulus, values = 1 << 8 * opened.itemsize, opened.tolist()
+    pads = map(sorted, zip(values[:-sum_count:2], values[1:-sum_count:2], strict=True))
+    are_pads_valid = all(low < width and (low - width) % modulus == high for low, high in pads)
+    are_sums_valid = all((value + width // 2) % modulus < width for value in values[-sum_count:])
+    return are_pads_valid and are_sums_valid and exponent <= claim.exponent_limit
 
 
 def _get_trial_count(name: str) -> int:
@@ -156,28 +161,36 @@ def _expand_challenge(challenge: bytes, purpose: str, size: int) -> bytes:
     return blake3.blake3(challenge + purpose.encode()).digest(size)
 
 
-def _split_trials(name: str, challenge: bytes) -> list[np.typing.NDArray[np.intp]]:
-    """Return the trials that open their pads, and those that open a sum."""
-    count = _get_trial_count(name)
-    order = np.frombuffer(_expand_challenge(challenge, "trials", 8 * count), "<u8").argsort(kind="stable")
-    return np.split(order, [count // _PAD_CHECK_DIVISOR])
+class _Trials:
+    """What `challenge` opens of a segment that has `length` residues."""
 
+    def __init__(self, name: str, challenge: bytes, length: int) -> None:
+        count, value_count = _get_trial_count(name), length - CHECKSUM_LENGTH
+        order = np.frombuffer(_expand_challenge(challenge, "trials", 8 * count), "<u8").argsort(kind="stable")
+        self._checked, self.summed = (
+            order[: count // _PAD_CHECK_DIVISOR],
+            order[count // _PAD_CHECK_DIVISOR :],
+        )
+        self._has_coordinates = name == ENCODER_SEGMENT and value_count > 0
+        data = _expand_challenge(
+            challenge, "values", len(self.summed) * (4 if self._has_coordinates else value_count)
+        )
+        self._selection: NDArray[Any]
+        if self._has_coordinates:
+            self._selection = np.frombuffer(data, "<u4") % value_count
+        else:
+            signs = (np.frombuffer(data, np.int8) & 1) * 2 - 1
+            self._selection = signs.reshape(len(self.summed), value_count).astype(np.uint64)
 
-def _draw_values(name: str, residues: Residues, challenge: bytes) -> Residues:
-    """Return coordinates of the encoder, or randomly signed sums of all of a task's terms. It is linear."""
-    residues, trial_count = residues[:-CHECKSUM_LENGTH], _get_trial_count(name)
-    count = trial_count - trial_count // _PAD_CHECK_DIVISOR
-    if name == ENCODER_SEGMENT and len(residues):
-        indexes = np.frombuffer(_expand_challenge(challenge, "values", 4 * count), "<u4")
-        return np.asarray(residues[indexes % len(residues)])
-    signs = np.frombuffer(_expand_challenge(challenge, "values", count * len(residues)), np.uint8) % 2
-    signed = np.where(signs.reshape(count, -1), residues, -residues)
-    return np.asarray(signed.sum(axis=1, dtype=residues.dtype))
+    def draw_values(self, residues: Residues) -> Residues:
+        """Return coordinates of the encoder, or randomly signed sums of all of a task's terms."""
+        if self._has_coordinates:
+            return np.asarray(residues[self._selection])
+        return np.asarray(self._selection @ residues[:-CHECKSUM_LENGTH], residues.dtype)
 
-
-def _open_trials(name: str, residues: Residues, pads: Residues, challenge: bytes, choices: bytes) -> Residues:
-    """Return the checked pads, and then the sums. It is linear, so it applies to each stream too."""
-    pads, (checked, trials) = pads.reshape(-1, 2), _split_trials(name, challenge)
-    sums = _draw_values(name, residues, challenge) + pads[trials, np.frombuffer(choices, np.uint8)]
-    opened: Residues = np.concatenate([pads[checked].ravel(), sums])
-    return opened
+    def open_values(self, residues: Residues, pads: Residues, choices: bytes) -> Residues:
+        """Return the checked pads, and then the sums. It is linear, so it applies to each stream too."""
+        pads = pads.reshape(-1, 2)
+        sums = self.draw_values(residues) + pads[self.summed, np.frombuffer(choices, np.uint8)]
+        opened: Residues = np.concatenate([pads[self._checked].ravel(), sums])
+        return opened

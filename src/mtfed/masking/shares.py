@@ -5,10 +5,10 @@ where `w * w + w + 1 = 0`, so `y[j + 1] - w y[j]` is the sum of all three. That 
 Galois ring, whose elements are pairs of residues. A share thus has the size of one stream, not of two.
 """
 
+import hashlib
 from collections.abc import Mapping
 
 import numpy as np
-from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from mtfed.codec.residues import Residues, count_zero_bits, get_residue_type
@@ -30,12 +30,20 @@ def parse_share(data: Buffer, segment: SegmentTerms) -> Residues:
 
 def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
     """Return the AES-CTR stream of `seed` for the segment `name`."""
-    name_hash = hashes.Hash(hashes.SHA256())
-    name_hash.update(name.encode())
-    cipher = Cipher(algorithms.AES(seed), modes.CTR(name_hash.finalize()[:16]))
-    stream = parse_share(cipher.encryptor().update(bytes(get_share_size(segment))), segment)
-    shift = count_zero_bits(segment.bits)
-    return np.left_shift(stream, shift, dtype=stream.dtype) if shift else stream
+    return StreamGenerator(seed).generate_stream(name, segment)
+
+
+class StreamGenerator:
+    """The streams of one seed share its cipher, whose creation takes longer than a task's stream."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._encryptor = Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor()
+
+    def generate_stream(self, name: str, segment: SegmentTerms) -> Residues:
+        self._encryptor.reset_nonce(hashlib.sha256(name.encode()).digest()[:16])
+        stream = parse_share(self._encryptor.update(bytes(get_share_size(segment))), segment)
+        shift = count_zero_bits(segment.bits)
+        return np.left_shift(stream, shift, dtype=stream.dtype) if shift else stream
 
 
 def create_share(first_sum: Residues, second_sum: Residues) -> Residues:

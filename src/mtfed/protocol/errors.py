@@ -119,6 +119,9 @@ class RequestError(MtfedError):
         super().__init__(message)
         self.code = code
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.code, str(self))
+
 
 class RefusalReason(enum.StrEnum):
     """The reason for which a sealed round produced no version."""

@@ -4,12 +4,9 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Iterable
-from concurrent.futures import Executor
 from typing import Any, TypeVar
 
 _CONCURRENT_CALL_COUNT = 8
-_MAXIMUM_INLINE_SIZE = 1024**2
-_MAXIMUM_INLINE_COUNT = 128
 
 T = TypeVar("T")
 ResultT = TypeVar("ResultT")
@@ -24,19 +21,6 @@ def create_shared_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())
     return task
-
-
-async def process_cached_files(
-    function: Callable[[], T], sizes: Collection[int], *, executor: Executor | None = None
-) -> T:
-    """Call `function`, which reads files of `sizes` that were just written, in a thread only if it is long.
-
-    A thread takes the GIL from a busy event loop after each system call, hash and NumPy operation. For a
-    small file in the page cache, that stops the loop for longer than the work does.
-    """
-    if len(sizes) <= _MAXIMUM_INLINE_COUNT and max(sizes, default=0) <= _MAXIMUM_INLINE_SIZE:
-        return function()
-    return await asyncio.get_running_loop().run_in_executor(executor, function)
 
 
 async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:

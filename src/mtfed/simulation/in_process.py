@@ -22,7 +22,7 @@ from mtfed.learning.optimizer import Transform, create_optimizer
 from mtfed.learning.state import LearnerState, read_state
 from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.model.definition import create_definition
-from mtfed.protocol.base import Buffer, encode, hash_bytes
+from mtfed.protocol.base import Buffer, decode, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
@@ -34,7 +34,7 @@ from mtfed.protocol.masking import (
     KeyHolder,
     MaskingTerms,
 )
-from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, UpdateSummary
+from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, Update, UpdateSummary
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.protocol.validation import Baseline
@@ -43,6 +43,7 @@ from mtfed.site.rounds.training import DeclineError, SiteTrainer, apply_policy
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult, validate_update
+from mtfed.updates.sums import UpdateSum
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""
@@ -235,6 +236,7 @@ class InProcessFederation:
         for site_id, payload in payloads.items():
             summary = validate_update(self.definition.layout, plan, site_id=site_id, payload=payload)
             receipts.append(_store_payload(blobs, plan.round_number, site_id, payload, summary))
+        update_sum = UpdateSum(self.definition.layout, plan)
         try:
             aggregate = aggregate_round(
                 definition=self.definition,
@@ -244,8 +246,11 @@ class InProcessFederation:
                 parent=self.model,
                 optimizer_state=self._optimizer_state,
                 receipts=receipts,
-                answers=self._collect_answers(plan, plan.masking, receipts, blobs) if plan.masking else (),
+                answers=self._collect_answers(update_sum, plan.masking, receipts, blobs)
+                if plan.masking
+                else (),
                 read_payload=lambda receipt: blobs[receipt.digest],
+                early_sum=update_sum,
                 initial_encoder=self.initial_encoder,
                 learner=self.learner,
                 thread_count=thread_count,
@@ -279,14 +284,19 @@ class InProcessFederation:
         )
 
     def _collect_answers(
-        self, plan: RoundPlan, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
+        self, update_sum: UpdateSum, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
     ) -> list[Receipt]:
-        envelopes = [extract_envelopes(plan, receipt, blobs[receipt.digest]) for receipt in receipts]
+        envelopes = []
+        for receipt in receipts:
+            update = decode(blobs[receipt.digest], Update)
+            envelopes.append(
+                (receipt, extract_envelopes(terms, update, update_sum.add_update(receipt, update)))
+            )
         answers = []
         for index, site_id in enumerate(terms.holder_ids[:REQUIRED_ANSWER_COUNT]):
             held_round = self._key_rings[site_id].accept_terms(terms)
             assert held_round is not None, f"round {terms.round_number} is not the last one that opened"
-            held_round.add_envelopes(parts[index] for parts in envelopes)
+            held_round.add_envelopes(parts.select_envelope(receipt, index) for receipt, parts in envelopes)
             payload = encode(held_round.answer_round(hash_sealed_set(receipt.digest for receipt in receipts)))
             summary = validate_answer(terms, receipts, site_id=site_id, payload=payload)
             answers.append(_store_payload(blobs, terms.round_number, site_id, payload, summary))

@@ -43,15 +43,17 @@ def sample_replicas(replicas: Mapping[str, Replica], *, version: int) -> Resourc
 def _sample_replica(replica: Replica) -> ReplicaSample | None:
     with contextlib.suppress(psutil.Error):
         if processes := replica.list_processes():
-            process, *children = processes
+            children = [process for process in processes if process.name() == "etcd"]
+            process, *workers = (process for process in processes if process not in children)
             directories = {
                 str(kind): replica.paths.blob_directory / kind for kind in (*BlobKind, "temporary")
             }
             directories["metadata"] = replica.paths.metadata_directory
             return ReplicaSample(
-                cpu_seconds=replica.exited_cpu_seconds + _get_cpu_seconds(process),
-                resident_bytes=process.memory_info().rss,
-                open_file_count=process.num_fds(),
+                cpu_seconds=replica.exited_cpu_seconds + sum(map(_get_cpu_seconds, (process, *workers))),
+                resident_bytes=process.memory_info().rss
+                + sum(item.memory_full_info().uss for item in workers),
+                open_file_count=sum(item.num_fds() for item in (process, *workers)),
                 etcd_cpu_seconds=sum(map(_get_cpu_seconds, children)),
                 etcd_resident_bytes=sum(child.memory_info().rss for child in children),
                 disk_bytes={name: _measure_directory(path) for name, path in directories.items()},

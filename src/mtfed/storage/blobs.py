@@ -7,7 +7,8 @@ import os
 import re
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import blake3
@@ -28,6 +29,8 @@ from mtfed.storage.files import (
 )
 
 TEMPORARY_DIRECTORY_NAME = "temporary"
+
+_CONCURRENT_FLUSH_COUNT = 4
 
 _logger = logging.getLogger(__name__)
 _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
@@ -52,6 +55,32 @@ def list_blob_keys(directory: Path, kind: BlobKind) -> list[BlobKey]:
     return [BlobKey(kind=kind, round_number=number, digest=digest) for number, digest in names]
 
 
+def read_intact_blob(directory: Path, key: BlobKey) -> bytes | None:
+    """Like `BlobStore.get_blob`, for another process. It records nothing."""
+    with contextlib.suppress(OSError), get_blob_path(directory, key).open("rb", buffering=0) as file:
+        if hash_bytes(data := file.read()) == key.digest:
+            return data
+    return None
+
+
+def adopt_files(directory: Path, paths: Mapping[Path, BlobKey]) -> None:
+    """Move verified temporary files into the store, durably, or raise `StorageError`.
+
+    Their flushes overlap, and they share that of their directory. See `BlobStore.track_adoption`.
+    """
+
+    def adopt_file(path: Path) -> None:
+        with translate_write_errors(path):
+            synchronize_path(path)
+            path.replace(get_blob_path(directory, paths[path]))
+
+    with ThreadPoolExecutor(_CONCURRENT_FLUSH_COUNT) as executor:
+        list(executor.map(adopt_file, paths))
+    for kind in {key.kind for key in paths.values()}:
+        with translate_write_errors(directory / kind):
+            synchronize_path(directory / kind)
+
+
 class BlobStore:
     """Stores each blob as `directory/<kind>/<round number>-<digest>`. Synchronous and thread-safe.
 
@@ -60,14 +89,14 @@ class BlobStore:
     """
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._write_start_times: dict[int, float] = {}
-        """By thread."""
+        self.directory = directory
+        self._write_start_times: dict[object, float] = {}
         self.is_slow = False
         """Whether a replica has found the disk much slower than those of a majority."""
         self._damaged_keys: set[BlobKey] = set()
         self._expected_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
         """The files that this object has written or verified, and has not deleted."""
+        self._adopting_keys: set[BlobKey] = set()
         self._marked_keys: set[BlobKey] = set()
         self._deletion_lock = threading.RLock()
         self.temporary_directory = directory / TEMPORARY_DIRECTORY_NAME
@@ -79,7 +108,7 @@ class BlobStore:
             self.create_directories()
 
     def create_directories(self) -> None:
-        for path in (self.temporary_directory, *(self._directory / kind for kind in BlobKind)):
+        for path in (self.temporary_directory, *(self.directory / kind for kind in BlobKind)):
             create_directory(path)
 
     def restore_directories(self) -> None:
@@ -89,7 +118,7 @@ class BlobStore:
         self.create_directories()
 
     def get_path(self, key: BlobKey) -> Path:
-        return get_blob_path(self._directory, key)
+        return get_blob_path(self.directory, key)
 
     def contains_blob(self, key: BlobKey) -> bool:
         """Whether the blob has a file and is not damaged. Use `verify_blob` before acknowledging it."""
@@ -100,6 +129,10 @@ class BlobStore:
         except OSError as error:
             self._handle_read_error(key, error)
             return False
+
+    def is_known(self, key: BlobKey) -> bool:
+        """Whether this object has written or verified the blob, and not seen it fail. It reads no disk."""
+        return _format_file_name(key) in self._expected_names[key.kind] and not self.is_damaged(key)
 
     def is_damaged(self, key: BlobKey) -> bool:
         return key in self._damaged_keys
@@ -131,26 +164,31 @@ class BlobStore:
 
     @contextlib.contextmanager
     def _time_write(self) -> Iterator[None]:
-        self._write_start_times[threading.get_ident()] = time.monotonic()
+        self._write_start_times[write := object()] = time.monotonic()
         try:
             yield
         finally:
-            del self._write_start_times[threading.get_ident()]
+            del self._write_start_times[write]
 
-    def adopt_files(self, paths: Mapping[Path, BlobKey]) -> None:
-        """Move files from `temporary_directory` into the store, durably, or raise `StorageError`.
+    @contextlib.contextmanager
+    def track_adoption(self, keys: Collection[BlobKey]) -> Iterator[list[BlobKey]]:
+        """Enclose `adopt_files`, which any process may call, and add the adopted `keys` to the yielded list.
 
-        The caller has verified each one's hash. They share the flush of their directory.
+        It waits for no disk, so an event loop can use it.
         """
-        self._unmark_blobs(paths.values())
-        for path, key in paths.items():
-            with self._time_write(), translate_write_errors(path):
-                synchronize_path(path)
-                path.replace(self.get_path(key))
-            self._record_intact_blob(key)
-        for kind in {key.kind for key in paths.values()}:
-            with self._time_write(), translate_write_errors(self._directory / kind):
-                synchronize_path(self._directory / kind)
+        self._unmark_blobs(keys)
+        self._adopting_keys.update(keys)
+        adopted_keys: list[BlobKey] = []
+        try:
+            with self._time_write():
+                yield adopted_keys
+            for key in adopted_keys:
+                self._damaged_keys.discard(key)
+                self._expected_names[key.kind].add(name := _format_file_name(key))
+                if key not in self._adopting_keys:  # A thread may have deleted the file.
+                    self._expected_names[key.kind].discard(name)
+        finally:
+            self._adopting_keys.difference_update(keys)
 
     def link_blob(self, key: BlobKey) -> bool:
         """Store `key` as a hard link to a blob of the same kind and digest. Return whether it did."""
@@ -192,6 +230,7 @@ class BlobStore:
     def delete_blob(self, key: BlobKey) -> None:
         path = self.get_path(key)
         with self._deletion_lock, translate_write_errors(path):
+            self._adopting_keys.discard(key)
             self._expected_names[key.kind].discard(path.name)
             path.unlink(missing_ok=True)
         self._damaged_keys.discard(key)
@@ -216,7 +255,7 @@ class BlobStore:
 
     def list_keys(self, kind: BlobKind) -> list[BlobKey]:
         """List the stored blobs of `kind`, sorted by round number."""
-        return list_blob_keys(self._directory, kind)
+        return list_blob_keys(self.directory, kind)
 
     def count_expected_files(self) -> int:
         return sum(map(len, self._expected_names.values()))
@@ -227,7 +266,7 @@ class BlobStore:
         for kind, expected_names in self._expected_names.items():
             names = expected_names.copy()
             try:
-                names.difference_update(os.listdir(self._directory / kind))  # noqa: PTH208
+                names.difference_update(os.listdir(self.directory / kind))  # noqa: PTH208
             except OSError as error:
                 if error.errno != errno.ENOENT and not is_corruption_error(error):
                     continue
@@ -235,7 +274,7 @@ class BlobStore:
                 with self._deletion_lock:
                     names &= expected_names
                     expected_names -= names
-                missing_paths += (self._directory / kind / name for name in names)
+                missing_paths += (self.directory / kind / name for name in names)
         return missing_paths
 
     def _record_intact_blob(self, key: BlobKey) -> None:

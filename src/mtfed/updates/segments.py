@@ -6,7 +6,7 @@ Each segment is encoded and decoded by itself, so one can be sent while the othe
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -92,10 +92,17 @@ class UpdateCodec:
     extra_fields: ExtraFields = field(default_factory=dict)
     tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
     """Any other task has one output."""
+    _specs: dict[str, SegmentSpec] = field(default_factory=dict, init=False, repr=False, compare=False)
+    _last_of_plan: ClassVar[tuple[RoundPlan, "UpdateCodec"] | None] = None
 
     @classmethod
     def from_plan(cls, layout: Layout, plan: RoundPlan) -> "UpdateCodec":
-        return cls(layout, plan.code, get_directive(plan).extra_fields, plan.settings.tasks)
+        """A replica calls it for each update, so the last result is kept."""
+        last = cls._last_of_plan
+        if last is None or last[0] is not plan or last[1].layout != layout:
+            codec = cls(layout, plan.code, get_directive(plan).extra_fields, plan.settings.tasks)
+            last = cls._last_of_plan = (plan, codec)
+        return last[1]
 
     @classmethod
     def from_assignment(cls, layout: Layout, assignment: Assignment) -> "UpdateCodec":
@@ -121,6 +128,11 @@ class UpdateCodec:
         return [self.get_segment(name) for name in (ENCODER_SEGMENT, *tasks)]
 
     def get_segment(self, name: str) -> SegmentSpec:
+        if name not in self._specs:
+            self._specs[name] = self._create_spec(name)
+        return self._specs[name]
+
+    def _create_spec(self, name: str) -> SegmentSpec:
         if name != ENCODER_SEGMENT:
             count = self.create_statistics(name).nbytes // FIXED_POINT_TYPE.itemsize
             return SegmentSpec(

@@ -14,7 +14,7 @@ from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, compute_checksum, is
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import compute_site_weight
-from mtfed.protocol.base import Buffer, decode
+from mtfed.protocol.base import Buffer, Struct, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
@@ -29,6 +29,16 @@ from mtfed.updates.segments import Segments, UpdateCodec
 ReadPayload = Callable[[Receipt], Buffer]
 
 
+class PartialSum(Struct, frozen=True, kw_only=True):
+    """An `UpdateSum` of some of a round's updates, as a message. In a masked round it is still masked."""
+
+    segments: dict[str, bytes]
+    exponent_limits: dict[str, list[int]]
+    step_scales: dict[str, tuple[float, ...]]
+    """By site. It has every site of the sum."""
+    out_of_range_sites: set[str]
+
+
 class UpdateSum:
     """The modular sum of validated updates of the round `plan`. After an exception it must be discarded."""
 
@@ -41,28 +51,52 @@ class UpdateSum:
             for spec in self._codec.list_segments(plan.settings.tasks)
         }
         self._receipts: dict[str, Receipt] = {}
-        self._limit_sums = dict.fromkeys(self._segments, 0)
+        self._exponent_limits: dict[str, list[int]] = {name: [] for name in self._segments}
         self.out_of_range_sites: set[str] = set()
         """The sites whose unmasked residues exceed their stated bound, or whose bound exceeds its limit."""
-        self._step_scales: list[tuple[float, ...]] = []
+        self._step_scales: dict[str, tuple[float, ...]] = {}
 
     def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
         """Add those of `receipts` that are not in the sum yet."""
         for receipt in receipts:
             if not self.contains_update(receipt):
-                update = decode(read_payload(receipt), Update)
-                assignment = create_assignment(self.plan, receipt.site_id, seconds_remaining=0)
-                for name, residues in parse_segments(self._layout, self.plan, update).items():
-                    self._segments[name] += residues
-                    limit = compute_exponent_limit(assignment, name)
-                    self._limit_sums[name] += 1 << limit
-                    exponent = update.bound_exponents.get(name)
-                    if exponent is not None and (
-                        exponent > limit or not is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
-                    ):
-                        self.out_of_range_sites.add(receipt.site_id)
-                self._receipts[receipt.site_id] = receipt
-                self._step_scales.append(update.step_scales)
+                self.add_update(receipt, decode(read_payload(receipt), Update))
+
+    def add_update(self, receipt: Receipt, update: Update) -> dict[str, int]:
+        """Return the `compute_exponent_limit` of each of the update's segments."""
+        assignment, limits = create_assignment(self.plan, receipt.site_id, seconds_remaining=0), {}
+        for name, residues in parse_segments(self._layout, self.plan, update).items():
+            self._segments[name] += residues
+            limits[name] = limit = compute_exponent_limit(assignment, name)
+            self._exponent_limits[name].append(limit)
+            exponent = update.bound_exponents.get(name)
+            if exponent is not None and (
+                exponent > limit or not is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+            ):
+                self.out_of_range_sites.add(receipt.site_id)
+        self._receipts[receipt.site_id] = receipt
+        self._step_scales[receipt.site_id] = update.step_scales
+        return limits
+
+    def get_partial_sum(self) -> PartialSum:
+        names = [name for name, limits in self._exponent_limits.items() if limits]
+        return PartialSum(
+            segments={name: self._segments[name].tobytes() for name in names},
+            exponent_limits={name: self._exponent_limits[name] for name in names},
+            step_scales=self._step_scales,
+            out_of_range_sites=self.out_of_range_sites,
+        )
+
+    def add_partial_sum(self, part: PartialSum, receipts: Iterable[Receipt]) -> None:
+        """Add the sum of some of `receipts`, none of which is in this sum yet."""
+        added = {receipt.site_id: receipt for receipt in receipts if receipt.site_id in part.step_scales}
+        assert len(added) == len(part.step_scales) and self._receipts.keys().isdisjoint(added)
+        for name, data in part.segments.items():
+            self._segments[name] += np.frombuffer(data, self._segments[name].dtype)
+            self._exponent_limits[name] += part.exponent_limits[name]
+        self._receipts |= added
+        self._step_scales |= part.step_scales
+        self.out_of_range_sites |= part.out_of_range_sites
 
     def contains_update(self, receipt: Receipt) -> bool:
         return receipt.site_id in self._receipts
@@ -97,7 +131,7 @@ class UpdateSum:
                 values[indexes] = 0
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         weight = weight or 1.0  # Sites that have only untrained tasks send zeros.
-        step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
+        step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales.values(), strict=True))
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
         error *= math.sqrt(2) if code.is_halved else 1
         next_rms = measure_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))
@@ -121,7 +155,8 @@ class UpdateSum:
 
     def _decode_terms(self, task: str, residues: Residues) -> TaskStatistics:
         self._verify_checksum(task, residues)
-        if not is_within_bound(residues[:-CHECKSUM_LENGTH], self._limit_sums[task]):
+        limit = sum(1 << exponent for exponent in self._exponent_limits[task])
+        if not is_within_bound(residues[:-CHECKSUM_LENGTH], limit):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return self._codec.decode_statistics(task, residues)
 

@@ -2,12 +2,11 @@
 
 import numpy as np
 
-from mtfed.masking import envelopes, holder
+from mtfed.masking.shares import StreamGenerator
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
-    for module in (envelopes, holder):
-        wrap_attribute(module, "generate_stream")(
-            lambda original, *arguments: np.zeros_like(original(*arguments))
-        )
+    @wrap_attribute(StreamGenerator, "generate_stream")
+    def generate_stream(original, *arguments):
+        return np.zeros_like(original(*arguments))

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.polling import Polling
+from mtfed.coordinator.api.site_routes import SiteRoutes
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
@@ -21,11 +21,12 @@ def prepare_fork():
 
     older_steps = []
 
-    @wrap_attribute(serving, "send_bytes")
-    async def send_bytes(original, request, data, **options):
+    @wrap_attribute(SiteRoutes, "handle_request")
+    async def handle_request(original, routes, request, connection):
+        data = await original(routes, request, connection)
         if request.path.endswith("/1/step"):
             older_steps.append(data)
         elif request.path.endswith("/2/step") and "step" in pending_errors:
             pending_errors.remove("step")
             data = data[:-1000] + older_steps[0][-1000:]
-        return await original(request, data, **options)
+        return data

@@ -1,10 +1,11 @@
 """Which sites may call a replica: signed requests and rate limits."""
 
 import base64
+import contextlib
 from collections import defaultdict
+from collections.abc import Callable
 
-from aiohttp import web
-
+from mtfed.coordinator.api.frontend_messages import SiteKey, SiteRequest
 from mtfed.coordinator.api.token_bucket import TokenBucket
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import T, decode
@@ -17,15 +18,23 @@ REQUESTS_PER_SECOND = 200.0
 REQUEST_BURST = 1000.0
 
 
-def parse_caller(request: web.Request, caller_type: type[T]) -> T:
-    return decode(_decode_header(request, CALLER_HEADER), caller_type)
+def parse_caller(request: SiteRequest, caller_type: type[T]) -> T:
+    return decode(_decode_header(CALLER_HEADER, request.caller_header), caller_type)
 
 
-def _decode_header(request: web.Request, name: str) -> bytes:
-    try:
-        return base64.urlsafe_b64decode(request.headers[name])
-    except (KeyError, ValueError):
-        raise RequestError(ErrorCode.UNAUTHORIZED, f"the header {name} is missing or not base64") from None
+def verify_request(federation_id: str, request: SiteRequest, public_key: bytes) -> None:
+    statement = create_request_statement(
+        federation_id, path=request.path, caller_header=request.caller_header, body=request.body
+    )
+    signature = _decode_header(SIGNATURE_HEADER, request.signature_header)
+    verify_signature(public_key, signature=signature, statement=statement, subject="the request")
+
+
+def _decode_header(name: str, value: str) -> bytes:
+    with contextlib.suppress(ValueError):
+        if value:
+            return base64.urlsafe_b64decode(value)
+    raise RequestError(ErrorCode.UNAUTHORIZED, f"the header {name} is missing or not base64")
 
 
 class RateLimiter:
@@ -38,29 +47,21 @@ class RateLimiter:
 
 
 class SiteAuthenticator:
-    def __init__(self, view: ClusterView, federation_id: str) -> None:
+    def __init__(self, view: ClusterView, federation_id: str, publish_key: Callable[[SiteKey], None]) -> None:
+        """`publish_key` lets the frontends verify a site's later requests."""
         self._view = view
         self._federation_id = federation_id
+        self._publish_key = publish_key
         self._rate_limiter = RateLimiter()
 
-    def verify_request(self, request: web.Request, body: bytes, public_key: bytes) -> None:
-        statement = create_request_statement(
-            self._federation_id,
-            path=request.path,
-            caller_header=request.headers[CALLER_HEADER],
-            body=body,
-        )
-        signature = _decode_header(request, SIGNATURE_HEADER)
-        verify_signature(public_key, signature=signature, statement=statement, subject="the request")
-
-    async def authenticate_request(self, request: web.Request, caller: CallerIdentity, body: bytes) -> bytes:
+    async def authenticate_request(self, request: SiteRequest, caller: CallerIdentity) -> bytes:
         """Return the registered key that signed `request`."""
         try:
-            public_key = self._verify_site(request, caller, body)
+            public_key = self._verify_site(request, caller)
         except (RequestError, VerificationError):
             # The site may have just enrolled through another replica.
             await self._view.synchronize_revision()
-            public_key = self._verify_site(request, caller, body)
+            public_key = self._verify_site(request, caller)
         self._rate_limiter.admit_request(caller.site_id)
         return public_key
 
@@ -91,12 +92,14 @@ class SiteAuthenticator:
                 f"version is {latest.version} ({latest.manifest_hash})",
             )
 
-    def _verify_site(self, request: web.Request, caller: CallerIdentity, body: bytes) -> bytes:
+    def _verify_site(self, request: SiteRequest, caller: CallerIdentity) -> bytes:
         public_key = self.get_site(caller.site_id).public_key
         if public_key is None:
             message = f"site {caller.site_id} is not enrolled"
             if (epoch := self._view.federation.epoch) > 1:
                 message += f"; if it enrolled before the restore, run `mtfed site accept-epoch {epoch}`"
             raise RequestError(ErrorCode.UNAUTHORIZED, message)
-        self.verify_request(request, body, public_key)
+        if request.verified_key != public_key:
+            verify_request(self._federation_id, request, public_key)
+            self._publish_key(SiteKey(caller.site_id, public_key))
         return public_key

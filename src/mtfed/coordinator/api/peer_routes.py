@@ -1,6 +1,7 @@
 """The handlers of `mtfed.coordinator.cluster.peer_api`."""
 
 import asyncio
+from collections.abc import Sequence
 
 from aiohttp import web
 
@@ -9,6 +10,8 @@ from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.disk_monitor import DiskMonitor
 from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.rounds.collection import SUMMARIZE_UPDATES, BatchRequest, UpdateBatch, UpdateCollector
+from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.coordinator.rounds.site_monitor import REPORT_LIVENESS, SiteMonitor
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.endpoint import Empty
@@ -16,7 +19,12 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 
 
 def create_peer_routes(
-    health: ReplicaHealth, replicator: Replicator, monitor: SiteMonitor, disk_monitor: DiskMonitor
+    health: ReplicaHealth,
+    replicator: Replicator,
+    monitor: SiteMonitor,
+    disk_monitor: DiskMonitor,
+    collector: UpdateCollector,
+    ingests: Sequence[Ingest],
 ) -> list[web.RouteDef]:
     async def get_status(_: Empty) -> ReplicaStatus:
         return health.get_status()
@@ -25,6 +33,13 @@ def create_peer_routes(
         health.require_ready()
         await asyncio.shield(disk_monitor.start_probe())
         return Empty()
+
+    async def summarize_updates(request: BatchRequest) -> UpdateBatch:
+        health.require_ready()
+        return await collector.summarize_updates(request)
+
+    async def read_upload(request: peer_api.UploadRangeRequest) -> peer_api.UploadRange:
+        return peer_api.UploadRange(data=b"".join([await ingest.read_upload(request) for ingest in ingests]))
 
     async def download_blob(request: web.Request) -> web.StreamResponse:
         # Also served while catching up: the receiver verifies the hash, and a cold start depends on it.
@@ -39,6 +54,9 @@ def create_peer_routes(
 
     return [
         serving.create_route(peer_api.STORE_PIECES, replicator.receive_pieces),
+        serving.create_route(peer_api.SELECT_KNOWN_BLOBS, replicator.select_known_blobs),
+        serving.create_route(peer_api.READ_UPLOAD, read_upload),
+        serving.create_route(SUMMARIZE_UPDATES, summarize_updates),
         serving.create_route(REPORT_LIVENESS, monitor.merge_report),
         serving.create_route(peer_api.GET_STATUS, get_status),
         serving.create_route(peer_api.PROBE_DISK, probe_disk),

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol.base import encode
 from mtfed.protocol.masking import MaskingTerms
@@ -33,6 +34,7 @@ class Polling:
     _history: History
     _monitor: SiteMonitor
     _peers: Peers
+    _admission: AdmissionQueue
     _check_access: Callable[[str], None]
     """Takes a site's ID, and raises if the site is revoked or this replica cannot serve it."""
     _waking_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -73,6 +75,7 @@ class Polling:
                 break
         else:
             self._monitor.record_heartbeat_end(site, time.monotonic())
+        await self._admission.wait_for_turn()
         return HeartbeatResponse(closed_round=get_closed_round(), masking=await self._find_held_terms(site))
 
     async def _wait_for_change(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
@@ -92,6 +95,7 @@ class Polling:
             self._check_access(site.site_id)
         # Any read since the arrival makes the response linearizable, so waiting polls share one.
         await view.synchronize_revision(since=arrival_time)
+        await self._admission.wait_for_turn()  # One change of the round ends all polls.
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         masking = await self._find_held_terms(site)

@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
@@ -31,6 +32,13 @@ MAXIMUM_REQUEST_SIZE = 1024**2
 STALL_TIMEOUT_SECONDS = 60.0
 """A transfer is closed when no bytes move for this long."""
 BLOB_KEY_PATTERN = "{key:.+}"
+CONNECTION_OPTIONS: dict[str, Any] = {
+    "access_log": None,
+    "auto_decompress": False,
+    "keepalive_timeout": 120.0,
+    "read_bufsize": 2
+    * 1024**2,  # A connection delivers at most twice this much in one iteration of the loop.
+}
 
 _CHUNK_SIZE = 256 * 1024
 _MINIMUM_BYTES_PER_SECOND = 1000
@@ -45,48 +53,60 @@ _ERROR_CODES = {
     UnavailableError: ErrorCode.UNAVAILABLE,
     OSError: ErrorCode.UNAVAILABLE,
 }
+REFUSED_ERRORS: tuple[type[Exception], ...] = (RequestError, *_ERROR_CODES)
 
 _logger = logging.getLogger(__name__)
 
 
-def create_error_middleware(metrics: Metrics, *, disconnects_if_unavailable: bool = False) -> Middleware:
-    """Create the one place where exceptions become `ErrorResponse`s and requests are counted.
+def describe_error(error: Exception) -> ErrorResponse:
+    """Return the response to one of `REFUSED_ERRORS`."""
+    if isinstance(error, RequestError):
+        return ErrorResponse(code=error.code, message=str(error))
+    code = next(code for error_type, code in _ERROR_CODES.items() if isinstance(error, error_type))
+    return ErrorResponse(code=code, message=str(error))
+
+
+class RequestOutcomes:
+    """Counts the requests of one port, and decides which refusals close their connection.
 
     `disconnects_if_unavailable` lets a TCP gateway, which routes only new connections, try another replica.
     """
-    disconnections = TokenBucket(_DISCONNECTIONS_PER_SECOND, _DISCONNECTION_BURST)
 
+    def __init__(self, metrics: Metrics, *, disconnects_if_unavailable: bool = False) -> None:
+        self._requests = metrics.requests
+        self._disconnects_if_unavailable = disconnects_if_unavailable
+        self._disconnections = TokenBucket(_DISCONNECTIONS_PER_SECOND, _DISCONNECTION_BURST)
+
+    def record_success(self, route: str) -> None:
+        self._requests.labels(route, "ok").inc()
+
+    def record_refusal(self, route: str, refusal: ErrorResponse) -> bool:
+        """Return whether to close the connection."""
+        self._requests.labels(route, refusal.code).inc()
+        _logger.debug("refused %s: %s", route, refusal.message)
+        may_disconnect = self._disconnects_if_unavailable and refusal.code is ErrorCode.UNAVAILABLE
+        return may_disconnect and self._disconnections.take_token()
+
+
+def create_error_middleware(outcomes: RequestOutcomes) -> Middleware:
     @web.middleware
     async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         resource = request.match_info.route.resource
         route = "unknown" if resource is None else resource.canonical
         try:
             response = await handler(request)
-        except RequestError as error:
-            refusal = ErrorResponse(code=error.code, message=str(error))
-        except tuple(_ERROR_CODES) as error:
-            code = next(code for error_type, code in _ERROR_CODES.items() if isinstance(error, error_type))
-            refusal = ErrorResponse(code=code, message=str(error))
+        except REFUSED_ERRORS as error:
+            response = create_refusal(refusal := describe_error(error))
+            if outcomes.record_refusal(route, refusal):
+                response.force_close()
         else:
-            metrics.requests.labels(route, "ok").inc()
-            return await _send_response(request, response)
-        metrics.requests.labels(route, refusal.code).inc()
-        _logger.debug("refused %s: %s", route, refusal.message)
-        response = create_response(refusal, status=refusal.code.http_status)
-        if refusal.code is ErrorCode.UNAUTHORIZED:  # RFC 9110 requires a challenge with status 401.
-            response.headers["WWW-Authenticate"] = 'Bearer realm="mtfed"'
-        if (
-            refusal.code is ErrorCode.UNAVAILABLE
-            and disconnects_if_unavailable
-            and disconnections.take_token()
-        ):
-            response.force_close()
-        return await _send_response(request, response)
+            outcomes.record_success(route)
+        return await send_response(request, response)
 
     return translate_errors
 
 
-async def _send_response(request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
+async def send_response(request: web.BaseRequest, response: web.StreamResponse) -> web.StreamResponse:
     """Close the connection of a client that does not read. aiohttp would wait for it without end."""
     if not response.prepared:
         seconds = STALL_TIMEOUT_SECONDS + (response.content_length or 0) / _MINIMUM_BYTES_PER_SECOND
@@ -100,8 +120,19 @@ async def _send_response(request: web.Request, response: web.StreamResponse) -> 
     return response
 
 
-def create_response(message: Struct, *, status: int = 200) -> web.Response:
-    return web.Response(body=encode(message), status=status, content_type=CONTENT_TYPE)
+def create_response(message: Struct) -> web.Response:
+    return create_encoded_response(encode(message), status=200)
+
+
+def create_refusal(refusal: ErrorResponse) -> web.Response:
+    return create_encoded_response(encode(refusal), status=refusal.code.http_status)
+
+
+def create_encoded_response(body: bytes, *, status: int) -> web.Response:
+    response = web.Response(body=body, status=status, content_type=CONTENT_TYPE)
+    if status == ErrorCode.UNAUTHORIZED.http_status:  # RFC 9110 requires a challenge.
+        response.headers["WWW-Authenticate"] = 'Bearer realm="mtfed"'
+    return response
 
 
 def create_route(
@@ -116,22 +147,29 @@ def create_route(
     return web.post(endpoint.path, handle_request)
 
 
-def has_protocol_version(request: web.Request) -> bool:
-    oldest = OLDEST_ADMIN_VERSION if request.path.startswith("/v1/admin/") else PROTOCOL_VERSION
-    return request.headers.get(PROTOCOL_HEADER, "") in map(str, range(oldest, PROTOCOL_VERSION + 1))
+def get_ascii_header(request: web.BaseRequest, name: str) -> str:
+    """Return an empty string for an absent header. Any other byte is replaced."""
+    return request.headers.get(name, "").encode("ascii", errors="replace").decode()
 
 
 def check_protocol_version(request: web.Request) -> None:
-    if not has_protocol_version(request):
-        raise RequestError(
-            ErrorCode.PROTOCOL_MISMATCH,
-            f"this mtfed has protocol version {request.headers.get(PROTOCOL_HEADER, '')[:16]!a}, and the "
-            f"coordinator has {PROTOCOL_VERSION}. Install the coordinator's release, mtfed {RELEASE}, and "
-            "restart it; a site keeps its identity and state",
-        )
+    oldest = OLDEST_ADMIN_VERSION if request.path.startswith("/v1/admin/") else PROTOCOL_VERSION
+    if (version := get_ascii_header(request, PROTOCOL_HEADER)) not in map(
+        str, range(oldest, PROTOCOL_VERSION + 1)
+    ):
+        raise create_mismatch_error(version)
 
 
-async def read_body(request: web.Request) -> bytes:
+def create_mismatch_error(version: str) -> RequestError:
+    return RequestError(
+        ErrorCode.PROTOCOL_MISMATCH,
+        f"this mtfed has protocol version {version[:16]!a}, and the coordinator has {PROTOCOL_VERSION}. "
+        f"Install the coordinator's release, mtfed {RELEASE}, and restart it; a site keeps its identity and "
+        "state",
+    )
+
+
+async def read_body(request: web.BaseRequest) -> bytes:
     """Read a body of at most the application's `client_max_size`, unless it stalls or only trickles."""
     chunks: list[bytes] = []
     size, loop = 0, asyncio.get_running_loop()
@@ -160,7 +198,7 @@ def parse_blob_key(request: web.Request) -> BlobKey:
 
 
 async def send_file(
-    request: web.Request, path: Path, *, on_chunk: Callable[[int], None] | None = None
+    request: web.BaseRequest, path: Path, *, on_chunk: Callable[[int], None] | None = None
 ) -> web.StreamResponse:
     """Stream an immutable file, or one `Range` of it. Deleting the file meanwhile has no effect.
 
@@ -179,7 +217,7 @@ async def send_file(
 
 
 async def send_bytes(
-    request: web.Request, data: bytes, *, on_chunk: Callable[[int], None]
+    request: web.BaseRequest, data: bytes, *, on_chunk: Callable[[int], None]
 ) -> web.StreamResponse:
     """Like `send_file`, from memory."""
 
@@ -190,7 +228,7 @@ async def send_bytes(
 
 
 async def _send_chunks(
-    request: web.Request,
+    request: web.BaseRequest,
     size: int,
     read_chunk: Callable[[int, int], Awaitable[bytes]],
     on_chunk: Callable[[int], None] | None,
@@ -210,12 +248,12 @@ async def _send_chunks(
     return response
 
 
-def is_resumed_download(request: web.Request) -> bool:
+def is_resumed_download(request: web.BaseRequest) -> bool:
     """Whether `request` asks for a range that starts after the first byte."""
     return bool(_parse_range(request).start)
 
 
-def _parse_range(request: web.Request) -> slice:
+def _parse_range(request: web.BaseRequest) -> slice:
     # No validator is ever sent, so none in `If-Range` can match, and RFC 9110 requires the whole file.
     if "If-Range" in request.headers:
         return slice(None)
@@ -225,7 +263,7 @@ def _parse_range(request: web.Request) -> slice:
         return slice(None)
 
 
-def _create_range_response(request: web.Request, size: int) -> tuple[web.StreamResponse, range]:
+def _create_range_response(request: web.BaseRequest, size: int) -> tuple[web.StreamResponse, range]:
     response = web.StreamResponse(headers={"Accept-Ranges": "bytes", "Cache-Control": "no-store"})
     byte_range = range(size)
     requested_range = _parse_range(request)

@@ -4,13 +4,15 @@ import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import get_args
+from pathlib import Path
 
-from aiohttp import web
 from async_lru import alru_cache
+from msgspec.structs import replace
 
 from mtfed.coordinator.api import serving
-from mtfed.coordinator.api.authentication import SiteAuthenticator, parse_caller
+from mtfed.coordinator.api.authentication import SiteAuthenticator, parse_caller, verify_request
+from mtfed.coordinator.api.dispatch import Connection
+from mtfed.coordinator.api.frontend_messages import DOWNLOAD_PATTERN, SiteRequest
 from mtfed.coordinator.api.polling import Polling
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -19,15 +21,15 @@ from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import Struct, decode, encode
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
+from mtfed.protocol.endpoint import PROTOCOL_VERSION, Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.signing import create_enrollment_statement
@@ -36,6 +38,11 @@ from mtfed.storage import records
 
 _PATHS_OF_ANY_EPOCH = (site_api.GET_FEDERATION.path, site_api.HEARTBEAT.path)
 """Through these a site learns of a new epoch, and says that it has not accepted it."""
+_SHORT_BODY_SIZE = 16 * 1024
+_MAXIMUM_CACHED_STEP_SIZE = 1024**2
+"""Each download copies the step to a frontend."""
+
+_Route = Callable[[SiteRequest, Connection], Awaitable[bytes | Path]]
 
 
 @dataclass
@@ -49,77 +56,82 @@ class SiteRoutes:
     _monitor: SiteMonitor
     _ingest: Ingest
     _answer_ingest: AnswerIngest
-    _metrics: Metrics
+    _relay: EnvelopeRelay
+    _admission: AdmissionQueue
+    _authenticator: SiteAuthenticator
 
     def __post_init__(self) -> None:
-        self._relay = EnvelopeRelay(self._view, self._history, self._replicator)
-        self._authenticator = SiteAuthenticator(self._view, self._credentials.federation_id)
-        self._read_latest_blob = alru_cache(maxsize=2)(self._replicator.read_required_blob)
-        """Every site asks for the latest step at once, while the disk is busiest."""
-        self._polling = Polling(self._view, self._history, self._monitor, self._peers, self._check_access)
-
-    def create_routes(self) -> list[web.RouteDef]:
-        download_path = site_api.DOWNLOAD_PATH.format(
-            version="{version:[0-9]{1,12}}", artifact=f"{{artifact:{'|'.join(get_args(site_api.Artifact))}}}"
+        self._read_latest_step = alru_cache(maxsize=2)(self._replicator.read_required_blob)
+        """Every site asks for it at once, while the disk is busiest."""
+        self._polling = Polling(
+            self._view, self._history, self._monitor, self._peers, self._admission, self._check_access
         )
-        return [
-            web.post(site_api.ENROLL.path, self._enroll_site),
-            web.post(site_api.REINSTATE.path, self._reinstate_site),
-            web.get(download_path, self._download_artifact, allow_head=False),
-            self._create_route(site_api.GET_FEDERATION, self._get_federation),
-            self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
-            self._create_route(site_api.CLAIM_SPENDING, self._claim_spending),
-            self._create_route(site_api.POLL, self._polling.answer_poll),
-            self._create_route(site_api.LIST_VERSIONS, self._list_versions),
-            self._create_route(site_api.UPLOAD, self._receive_piece),
-            self._create_route(site_api.LIST_ENVELOPES, self._list_envelopes),
-            self._create_route(site_api.UPLOAD_ANSWER, self._receive_answer),
-            self._create_route(site_api.DECLINE, self._record_decline),
-            self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
-            self._create_route(site_api.GET_OUTCOME, self._get_outcome),
-            self._create_route(site_api.GET_PROOF, self._get_proof),
-            self._create_route(site_api.GET_TAGS, self._get_tags),
-            self._create_route(site_api.PROBE, self._answer_probe),
-        ]
+        self._routes: dict[str, _Route] = dict(
+            [
+                (site_api.ENROLL.path, self._enroll_site),
+                (site_api.REINSTATE.path, self._reinstate_site),
+                self._create_route(site_api.GET_FEDERATION, self._get_federation),
+                self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
+                self._create_route(site_api.CLAIM_SPENDING, self._claim_spending),
+                self._create_route(site_api.POLL, self._polling.answer_poll),
+                self._create_route(site_api.LIST_VERSIONS, self._list_versions),
+                self._create_route(site_api.UPLOAD, self._receive_piece),
+                self._create_route(site_api.LIST_ENVELOPES, self._list_envelopes),
+                self._create_route(site_api.UPLOAD_ANSWER, self._receive_answer),
+                self._create_route(site_api.DECLINE, self._record_decline),
+                self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
+                self._create_route(site_api.GET_OUTCOME, self._get_outcome),
+                self._create_route(site_api.GET_PROOF, self._get_proof),
+                self._create_route(site_api.GET_TAGS, self._get_tags),
+                self._create_route(site_api.PROBE, self._answer_probe),
+            ]
+        )
+
+    async def handle_request(self, request: SiteRequest, connection: Connection) -> bytes | Path:
+        with self._monitor.overload_detector.track_request(time.monotonic()):
+            await self._admission.wait_for_turn(is_upload=len(request.body) > _SHORT_BODY_SIZE)
+        if not connection.connected:  # The site has timed out, and has probably sent the request again.
+            raise UnavailableError("the client has closed its connection")
+        return await self._routes.get(request.path, self._download_artifact)(request, connection)
 
     def _create_route(
         self,
         endpoint: Endpoint[RequestT, ResponseT],
         handler: Callable[[AuthenticatedSite, RequestT], Awaitable[ResponseT]],
-    ) -> web.RouteDef:
-        async def handle_request(request: web.Request) -> web.Response:
-            site, body = await self._authenticate_site(request)
-            return serving.create_response(await handler(site, decode(body, endpoint.request_type)))
+    ) -> tuple[str, _Route]:
+        async def handle_request(request: SiteRequest, connection: Connection) -> bytes:
+            site = await self._authenticate_site(request, connection)
+            response: Struct = await handler(site, decode(request.body, endpoint.request_type))
+            if isinstance(response, site_api.UploadResponse):
+                response = replace(response, processing_seconds=time.monotonic() - request.received_at)
+            return encode(response)
 
-        return web.post(endpoint.path, handle_request)
+        return endpoint.path, handle_request
 
-    async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
-        if not serving.has_protocol_version(request):
+    async def _read_caller(self, request: SiteRequest) -> site_api.Caller:
+        if request.protocol_version != str(PROTOCOL_VERSION):
             await self._record_protocol_mismatch(request)
-        serving.check_protocol_version(request)
+            raise serving.create_mismatch_error(request.protocol_version)
         self._health.require_ready()
         require_availability(self._replicator.blobs, self._peers, self._monitor)
-        return parse_caller(request, site_api.Caller), await serving.read_body(request)
+        return parse_caller(request, site_api.Caller)
 
-    async def _record_protocol_mismatch(self, request: web.Request) -> None:
+    async def _record_protocol_mismatch(self, request: SiteRequest) -> None:
         """Let the status name the caller and its release, if it is an enrolled site."""
         with contextlib.suppress(MtfedError):
             self._health.require_ready()
             identity = parse_caller(request, site_api.CallerIdentity)
-            await self._authenticator.authenticate_request(
-                request, identity, await serving.read_body(request)
-            )
+            await self._authenticator.authenticate_request(request, identity)
             self._monitor.record_protocol_mismatch(identity)
 
-    async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
-        caller, body = await self._read_request(request)
+    async def _authenticate_site(self, request: SiteRequest, connection: Connection) -> AuthenticatedSite:
+        caller = await self._read_caller(request)
         # Both checks can wait for the metadata store, while the liveness table lacks the request.
         with self._monitor.overload_detector.track_request(time.monotonic()):
-            public_key = await self._authenticator.authenticate_request(request, caller, body)
-            site = AuthenticatedSite(caller, public_key, request.protocol)
+            public_key = await self._authenticator.authenticate_request(request, caller)
             if request.path not in _PATHS_OF_ANY_EPOCH:
                 await self._authenticator.check_known_version(caller)
-        return site, body
+        return AuthenticatedSite(caller, public_key, connection)
 
     def _check_access(self, site_id: str) -> None:
         self._health.require_ready()
@@ -130,21 +142,19 @@ class SiteRoutes:
         await self._view.synchronize_revision()
         self._authenticator.get_site(site.site_id)
 
-    async def _enroll_site(self, request: web.Request) -> web.Response:
-        caller, body = await self._read_request(request)
-        enrollment = decode(body, site_api.EnrollRequest)
-        self._authenticator.verify_request(request, body, enrollment.public_key)
-        site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
+    async def _enroll_site(self, request: SiteRequest, connection: Connection) -> bytes:
+        caller, enrollment = await self._read_caller(request), decode(request.body, site_api.EnrollRequest)
+        verify_request(self._credentials.federation_id, request, enrollment.public_key)
         await registry.enroll_site(self._view, caller.site_id, enrollment)
-        return serving.create_response(await self._get_federation(site, Empty()))
+        site = AuthenticatedSite(caller, enrollment.public_key, connection)
+        return encode(await self._get_federation(site, Empty()))
 
-    async def _reinstate_site(self, request: web.Request) -> web.Response:
-        caller, body = await self._read_request(request)
-        enrollment = decode(body, site_api.ReinstateRequest)
-        self._authenticator.verify_request(request, body, enrollment.public_key)
+    async def _reinstate_site(self, request: SiteRequest, connection: Connection) -> bytes:
+        caller, enrollment = await self._read_caller(request), decode(request.body, site_api.ReinstateRequest)
+        verify_request(self._credentials.federation_id, request, enrollment.public_key)
         await registry.reinstate_site(self._view, self._history.definition, caller.site_id, enrollment)
-        site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
-        return serving.create_response(await self._get_federation(site, Empty()))
+        site = AuthenticatedSite(caller, enrollment.public_key, connection)
+        return encode(await self._get_federation(site, Empty()))
 
     def _sign_enrollment(self, site: AuthenticatedSite) -> bytes:
         record = self._view.sites[site.site_id]
@@ -320,30 +330,30 @@ class SiteRoutes:
             raise RequestError(ErrorCode.BAD_REQUEST, "padding must be all zeros")
         return site_api.ProbeResponse(padding=bytes(request.response_size))
 
-    async def _download_artifact(self, request: web.Request) -> web.StreamResponse:
-        site, _ = await self._authenticate_site(request)
-        artifact = request.match_info["artifact"]
-        version = int(request.match_info["version"])
+    async def _download_artifact(self, request: SiteRequest, connection: Connection) -> bytes | Path:
+        site, match = (
+            await self._authenticate_site(request, connection),
+            DOWNLOAD_PATTERN.fullmatch(request.path),
+        )
+        assert match is not None, f"a frontend has passed on a request to {request.path}"
+        version, artifact = int(match[1]), match[2]
         if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
             await self._synchronize_view(site)
         record = await self._history.get_version(version)
         key = _get_artifact_key(record, artifact)
         if artifact == "manifest" and record.header_hash:
-            header = (await self._history.get_manifest_tree(key)).header
-            return await serving.send_bytes(request, header, on_chunk=self._metrics.downloaded_bytes.inc)
-        if artifact != "snapshot" and version == self._view.round.latest.version:
-            data = await self._read_latest_blob(key)
-            if artifact == "step" and site.lacks_version(version):
-                self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=len(data))
-            return await serving.send_bytes(request, data, on_chunk=self._metrics.downloaded_bytes.inc)
+            return (await self._history.get_manifest_tree(key)).header
+        if artifact == "step" and version == self._view.round.latest.version:
+            if site.lacks_version(version):
+                self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=record.step_size)
+            if record.step_size <= _MAXIMUM_CACHED_STEP_SIZE:
+                return await self._read_latest_step(key)
         # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
-        if await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request)):
+        if await self._replicator.repair_blobs([key], verifies_hash=not request.is_resumed_download):
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")
-        return await serving.send_file(
-            request, self._replicator.blobs.get_path(key), on_chunk=self._metrics.downloaded_bytes.inc
-        )
+        return self._replicator.blobs.get_path(key)
 
 
 def _get_artifact_key(record: VersionRecord, artifact: str) -> BlobKey:

@@ -35,7 +35,7 @@ class BlobRepair:
     _lost_keys: list[BlobKey] = field(default_factory=list)
 
     async def repair_all_blobs(self) -> None:
-        """Hash every blob that retention keeps, and fetch those that are missing or corrupt.
+        """Hash every blob that this replica must keep, and fetch those that are missing or corrupt.
 
         A blob that no replica has is skipped, with an alert if it is permanent. So is a dispensable one
         that a majority lacks, because waiting for the other replicas could halt the cluster.
@@ -51,9 +51,12 @@ class BlobRepair:
             retained_results += filter(self._retention.has_retained_payloads, page)
         for key in await self._retention.list_snapshot_keys():
             await self._repair_keys([key])  # One at a time, because a snapshot can take 160 MB.
+        await self._repair_keys([records.get_plan_key(item) for item in retained_results if item.plan_hash])
+        update_keys = []
         for result in retained_results:
             if records.list_result_blobs(result)[0] not in lost_keys:  # That blob lists the updates.
-                await self._repair_keys(await self._list_payloads(result))
+                update_keys += await self._list_updates(result)
+        await self._repair_keys(await self._replicator.select_required_updates(update_keys))
         for version in await self._retention.list_recent_versions():
             if records.get_manifest_key(version) not in lost_keys:
                 optimizer_key = records.get_optimizer_key(await self._history.get_manifest(version))
@@ -83,28 +86,26 @@ class BlobRepair:
         self._alerts.update_alert(AlertKind.MISSING_FILES, None)
 
     async def repair_round(self, result: RoundResult) -> None:
-        """Fetch the blobs of a finished round whose pushes did not reach this replica."""
+        """Fetch the blobs of a finished round that were pushed to all replicas, but missed this one."""
         if lost_keys := await self._replicator.repair_blobs(
             records.list_result_blobs(result), verifies_hash=False
         ):
             self._set_lost_blobs([*self._lost_keys, *lost_keys])
-        elif self._retention.has_retained_payloads(result):
-            with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs these.
-                await self._replicator.repair_blobs(await self._list_payloads(result), verifies_hash=False)
+        elif result.plan_hash and self._retention.has_retained_payloads(result):
+            with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs it.
+                await self._replicator.repair_blobs([records.get_plan_key(result)], verifies_hash=False)
 
     async def repair_migration(self) -> None:
         """Fetch a pending migration whose push did not reach this replica."""
         keys = records.list_settings_blobs(self._view.settings)
         await self._replicator.repair_blobs(keys, verifies_hash=False)
 
-    async def _list_payloads(self, result: RoundResult) -> list[BlobKey]:
-        if result.plan_hash is None:
-            return []
+    async def _list_updates(self, result: RoundResult) -> list[BlobKey]:
         if result.version is None:
             receipts = await self._history.get_receipts(result)
         else:
             receipts = (await self._history.get_manifest(result.version)).input_receipts
-        return [records.get_plan_key(result), *map(records.get_update_key, receipts)]
+        return list(map(records.get_update_key, receipts))
 
     async def _repair_keys(self, keys: Sequence[BlobKey]) -> list[BlobKey]:
         """Return the lost blobs."""

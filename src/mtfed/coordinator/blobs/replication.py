@@ -1,17 +1,25 @@
 """Making blobs durable on a majority of the replicas, and reading them from any."""
 
 import asyncio
+import contextlib
+import functools
+import itertools
 import logging
-from collections.abc import Iterable, Mapping
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+from mtfed.coordinator.blobs.piece_writer import PieceWriter
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
 from mtfed.coordinator.cluster.peer_api import (
+    SELECT_KNOWN_BLOBS,
     Acknowledgement,
+    BlobKeys,
     StorePiecesRequest,
     StorePiecesResponse,
 )
 from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.processes.jobs import JobPool
 from mtfed.protocol.base import Buffer, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
@@ -33,14 +41,14 @@ class _UndecidedBlobError(UnavailableError):
 
 
 class Replicator:
-    def __init__(self, blobs: BlobStore, peers: Peers) -> None:
+    def __init__(self, blobs: BlobStore, peers: Peers, jobs: JobPool) -> None:
         self.blobs = blobs
+        self.writer = PieceWriter(blobs, jobs)
         self.incarnation: int | None = None
         """None until this replica holds every referenced blob. It acknowledges nothing until then."""
         self._peers = peers
-        self.receiver = Receiver(blobs)
+        self.receiver = Receiver(self.writer)
         self._sender = Sender(peers)
-        self._pushes: set[asyncio.Task[Acknowledgement | UnavailableError]] = set()
         self._repairs: dict[BlobKey, asyncio.Task[bool]] = {}
 
     async def receive_pieces(self, request: StorePiecesRequest) -> StorePiecesResponse:
@@ -57,36 +65,55 @@ class Replicator:
             self.create_transfer(key, self.blobs.get_path(key), size=len(data), owner=str(key))
             for key, data in blobs.items()
         ]
+        for transfer in transfers:
+            transfer.cache_bytes(0, blobs[transfer.key])
         conditions: dict[str, int] = {}
-        for blob_conditions in await asyncio.gather(*map(self.replicate_blob, transfers)):
+        for blob_conditions in await asyncio.gather(
+            *(self.replicate_blob(item, is_for_all=True) for item in transfers)
+        ):
             # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
             for key, incarnation in blob_conditions.items():
                 conditions[key] = min(incarnation, conditions.get(key, incarnation))
         return conditions
 
-    async def replicate_blob(self, transfer: OutgoingTransfer) -> dict[str, int]:
-        """Push a locally durable blob to every peer, and return once a majority has it.
+    async def replicate_blob(self, transfer: OutgoingTransfer, *, is_for_all: bool) -> dict[str, int]:
+        """Push a locally durable blob to a majority, or to every peer, and return once a majority has it.
 
         The result is the conditions, on the acknowledging replicas' incarnations, of any transaction
         that refers to the blob. If one of them has rejoined since, its disk may lack the blob.
         """
         transfer.path = self.blobs.get_path(transfer.key)
         acknowledgements = [self._create_acknowledgement()]
-        pending = {asyncio.create_task(self._push_blob(name, transfer)) for name in self._peers.get_names()}
-        for push in pending:
-            self._pushes.add(push)
-            push.add_done_callback(self._pushes.discard)
-        errors: list[str] = []
-        while len(acknowledgements) < self._peers.majority:
-            if not pending:
-                raise UnavailableError(f"blob {transfer.key} is not on a majority: {'; '.join(errors)}")
-            finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            for outcome in (push.result() for push in finished):
-                if isinstance(outcome, UnavailableError):
-                    errors.append(str(outcome))
-                else:
-                    acknowledgements.append(outcome)
+        try:
+            acknowledgements += await self._peers.call_hedged(
+                functools.partial(self._push_blob, transfer),
+                required_count=self._peers.majority - 1,
+                size=None if is_for_all else transfer.size,
+            )
+        except UnavailableError as error:
+            raise UnavailableError(f"blob {transfer.key} is not on a majority: {error}") from error
         return {records.REPLICA_PREFIX + entry.name: entry.incarnation for entry in acknowledgements}
+
+    async def select_known_blobs(self, request: BlobKeys) -> BlobKeys:
+        return BlobKeys(keys=tuple(filter(self.blobs.is_known, request.keys)))
+
+    async def select_required_updates(self, keys: Sequence[BlobKey]) -> list[BlobKey]:
+        """Return the updates that this replica must have: its own, and any that no majority of peers has."""
+
+        async def list_known_keys(name: str) -> tuple[BlobKey, ...]:
+            with contextlib.suppress(UnavailableError):
+                return (
+                    await self._peers.call_endpoint(name, SELECT_KNOWN_BLOBS, BlobKeys(keys=tuple(keys)))
+                ).keys
+            return ()
+
+        if not keys:
+            return []
+        own_keys = set(await asyncio.to_thread(self.blobs.list_keys, BlobKind.UPDATE))
+        copy_counts = Counter(
+            itertools.chain(*await asyncio.gather(*map(list_known_keys, self._peers.get_names())))
+        )
+        return [key for key in keys if key in own_keys or copy_counts[key] < self._peers.majority]
 
     async def read_blob(self, key: BlobKey) -> bytes | None:
         """Return a verified blob, or None if it is lost. A corrupt local copy is repaired from a peer."""
@@ -152,14 +179,14 @@ class Replicator:
             raise UnavailableError(f"replica {self._peers.name} is catching up")
         return Acknowledgement(name=self._peers.name, incarnation=self.incarnation)
 
-    async def _push_blob(self, name: str, transfer: OutgoingTransfer) -> Acknowledgement | UnavailableError:
+    async def _push_blob(self, transfer: OutgoingTransfer, name: str) -> Acknowledgement:
         try:
             async with asyncio.timeout(_PUSH_TIMEOUT_SECONDS):
                 return await transfer.complete_transfer(name)
-        except UnavailableError as error:
-            return error
-        except TimeoutError:
-            return UnavailableError(f"replica {name}: the push took over {_PUSH_TIMEOUT_SECONDS:.0f} s")
+        except TimeoutError as error:
+            raise UnavailableError(
+                f"replica {name}: the push took over {_PUSH_TIMEOUT_SECONDS:.0f} s"
+            ) from error
 
     async def _fetch_blob(self, key: BlobKey) -> bytes | None:
         """Return a peer's verified copy, or None if the blob is lost. Raise if that is undecided.

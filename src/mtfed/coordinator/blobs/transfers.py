@@ -7,13 +7,13 @@ it has verified the hash and flushed the file. journal/replication-traffic.md ha
 import asyncio
 import contextlib
 import functools
-import time
 import uuid
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from mtfed.coordinator.blobs.piece_writer import PieceWrite, PieceWriter
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.peer_api import (
     Acknowledgement,
@@ -22,14 +22,11 @@ from mtfed.coordinator.cluster.peer_api import (
     StorePiecesRequest,
 )
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
-from mtfed.coordinator.cluster.view import Signal
-from mtfed.protocol.base import Digest, hash_bytes, hash_file
+from mtfed.protocol.base import Buffer
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import StorageError, UnavailableError, VerificationError
+from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.batching import Batcher
-from mtfed.runtime.concurrency import process_cached_files
-from mtfed.storage.blobs import BlobStore, check_digest
-from mtfed.storage.files import discard_temporary_file, read_range, translate_write_errors, write_range
+from mtfed.storage.files import discard_temporary_file, read_range
 
 _MAXIMUM_REQUEST_SIZE = 4 * 1024**2
 _MINIMUM_COUNTED_SIZE = 64 * 1024
@@ -37,7 +34,6 @@ _MINIMUM_COUNTED_SIZE = 64 * 1024
 _REQUESTS_IN_FLIGHT = 6
 """For each peer. It bounds memory."""
 _REQUEST_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
-_FORWARDING_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -72,9 +68,14 @@ class Sender:
         return response
 
     async def _send_pieces(self, name: str, pieces: list[_Piece]) -> list[StoreBlobResponse]:
-        outcomes = await process_cached_files(
-            lambda: list(map(self._read_piece, pieces)), [piece.transfer.size for piece in pieces]
-        )
+        outcomes: list[StoreBlobRequest | OSError] = []
+        for piece in pieces:
+            try:
+                outcomes.append(
+                    self._create_request(piece, await piece.transfer.read_bytes(piece.offset, piece.size))
+                )
+            except OSError as error:  # An upload's file can just be moving, which must fail no other piece.
+                outcomes.append(error)
         request = StorePiecesRequest(pieces=tuple(item for item in outcomes if not isinstance(item, OSError)))
         response = await self.peers.call_endpoint(
             name, peer_api.STORE_PIECES, request, timeout_seconds=_REQUEST_TIMEOUT_SECONDS
@@ -85,13 +86,8 @@ class Sender:
             for item in outcomes
         ]
 
-    def _read_piece(self, piece: _Piece) -> StoreBlobRequest | OSError:
-        """An upload's file can just be moving into the blob store, which must fail no other piece."""
+    def _create_request(self, piece: _Piece, data: Buffer) -> StoreBlobRequest:
         transfer = piece.transfer
-        try:
-            data = read_range(transfer.path, piece.offset, piece.size)
-        except OSError as error:
-            return error
         return StoreBlobRequest(
             key=transfer.key,
             slot=f"{self.peers.name}/{transfer.key.round_number}/{transfer.owner}",
@@ -103,7 +99,7 @@ class Sender:
 
 
 class OutgoingTransfer:
-    """One blob on its way to every peer. In each round, a peer keeps only an `owner`'s newest transfer."""
+    """One blob on its way to the peers. In each round, a peer keeps only an `owner`'s newest transfer."""
 
     def __init__(self, sender: Sender, key: BlobKey, path: Path, *, size: int, owner: str) -> None:
         self.path = path
@@ -113,15 +109,26 @@ class OutgoingTransfer:
         self.owner = owner
         self.transfer_id = uuid.uuid4().hex
         self._sender = sender
+        self._cache = (0, memoryview(b""))
         self._available_size = 0
         self._offsets = defaultdict[str, int](int)
         self._forwarding: dict[str, asyncio.Task[None]] = {}
 
+    def cache_bytes(self, offset: int, data: Buffer) -> None:
+        """Keep the newest part of the blob in memory, from where it is usually sent."""
+        self._cache = (offset, memoryview(data))
+
+    async def read_bytes(self, offset: int, size: int) -> Buffer:
+        start, data = self._cache
+        if start <= offset and offset + size <= start + len(data):
+            return data[offset - start :][:size]
+        return await asyncio.to_thread(read_range, self.path, offset, size)
+
     def forward_prefix(self, available_size: int) -> None:
         """Send the first `available_size` bytes of the append-only `path` in the background. Best effort."""
         assert available_size < self.size, "only a validated blob may be completed"
-        self._available_size = available_size
-        for name in self._sender.peers.get_names():
+        self._available_size, peers = available_size, self._sender.peers
+        for name in peers.get_names()[: peers.majority - 1]:
             if name not in self._forwarding or self._forwarding[name].done():
                 self._forwarding[name] = asyncio.create_task(self._forward_pieces(name))
 
@@ -164,10 +171,9 @@ class _IncomingTransfer:
 class Receiver:
     """Holds at most one partial blob per slot, so temporary disk use is bounded by the membership."""
 
-    def __init__(self, blobs: BlobStore) -> None:
-        self._blobs = blobs
+    def __init__(self, writer: PieceWriter) -> None:
+        self._writer = writer
         self._transfers: dict[str, _IncomingTransfer] = {}
-        self._piece_written = Signal()
 
     async def receive_pieces(
         self, pieces: Sequence[StoreBlobRequest], acknowledgement: Acknowledgement
@@ -184,11 +190,19 @@ class Receiver:
                 transfer.is_writing, writes[index] = True, (transfer, piece)
                 if piece.is_last:
                     del self._transfers[piece.slot]
-        errors = await asyncio.to_thread(self._write_pieces, writes)
-        for index, (transfer, piece) in writes.items():
+        # A transfer's bytes never change, so a repeated write is harmless.
+        outcomes = await self._writer.write_pieces(
+            [
+                PieceWrite(
+                    transfer.path, piece.offset, bytes(piece.data), piece.key if piece.is_last else None
+                )
+                for transfer, piece in writes.values()
+            ]
+        )
+        for (index, (transfer, piece)), error in zip(writes.items(), outcomes, strict=True):
             transfer.is_writing = False
-            if index in errors:
-                responses[index] = StoreBlobResponse(error=errors[index])
+            if error is not None:
+                responses[index] = StoreBlobResponse(error=str(error))
             elif piece.is_last:
                 responses[index] = StoreBlobResponse(acknowledgement=acknowledgement)
                 continue
@@ -197,24 +211,7 @@ class Receiver:
                 responses[index] = StoreBlobResponse(offset=transfer.offset)
             if self._transfers.get(piece.slot) is not transfer:  # It has failed, or was discarded meanwhile.
                 discard_temporary_file(transfer.path)
-        self._piece_written.notify_waiters()
         return [responses[index] for index in range(len(pieces))]
-
-    async def read_forwarded_bytes(self, key: BlobKey, *, owner: str, offset: int, end_offset: int) -> bytes:
-        """Wait until a peer has forwarded `owner`'s blob up to `end_offset`, and return a part from `offset`.
-
-        The bytes are unverified. They are empty after a timeout or a failed read.
-        """
-        deadline = time.monotonic() + _FORWARDING_TIMEOUT_SECONDS
-        while (remaining_seconds := deadline - time.monotonic()) > 0:
-            for slot, transfer in self._transfers.items():
-                if transfer.key == key and slot.endswith(f"/{owner}") and transfer.offset >= end_offset:
-                    size = min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)
-                    with contextlib.suppress(OSError):  # The transfer may just have ended.
-                        return await asyncio.to_thread(read_range, transfer.path, offset, size)
-                    return b""
-            await self._piece_written.wait(remaining_seconds)
-        return b""
 
     def discard_transfers(self, last_round_number: int) -> None:
         """Delete the partial blobs of the rounds up to `last_round_number`."""
@@ -227,29 +224,6 @@ class Receiver:
             if transfer.transfer_id == piece.transfer_id:
                 return transfer
             discard_temporary_file(transfer.path)
-        path = self._blobs.temporary_directory / uuid.uuid4().hex
+        path = self._writer.blobs.temporary_directory / uuid.uuid4().hex
         transfer = self._transfers[piece.slot] = _IncomingTransfer(piece.key, piece.transfer_id, path)
         return transfer
-
-    def _write_pieces(self, writes: dict[int, tuple[_IncomingTransfer, StoreBlobRequest]]) -> dict[int, str]:
-        """Return the errors by index. A transfer's bytes never change, so a repeated write is harmless."""
-        errors, completed = {}, {}
-        for index, (transfer, piece) in writes.items():
-            path = transfer.path
-            try:
-                write_range(path, piece.offset, piece.data)
-                if piece.is_last:
-                    check_digest(piece.key, hash_bytes(piece.data) if piece.offset == 0 else _hash_path(path))
-                    completed[index] = path, piece.key
-            except (StorageError, VerificationError) as error:
-                errors[index] = str(error)
-        try:
-            self._blobs.adopt_files(dict(completed.values()))
-        except StorageError as error:
-            errors |= dict.fromkeys(completed, str(error))
-        return errors
-
-
-def _hash_path(path: Path) -> Digest:
-    with translate_write_errors(path), path.open("rb", buffering=0) as file:
-        return hash_file(file)

@@ -2,6 +2,7 @@
 
 import logging
 import ssl
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -37,7 +38,7 @@ class Credentials:
         self._initial_token_hash = configuration.admin_token_hash
         self.ca_file = paths.ca_certificate.read_bytes()
         """Neither a TLS context nor etcd can drop a CA, so the replica restarts when this file changes."""
-        self.api_context = tls.create_server_context(paths, requires_client_certificate=False)
+        self.on_certificate_loaded: Callable[[], None] = lambda: None
         self.peer_context = tls.create_server_context(paths, requires_client_certificate=True)
         self.ca_certificate = x509.load_pem_x509_certificate(self.ca_file)
         self.certificate = x509.load_pem_x509_certificate(paths.certificate.read_bytes())
@@ -98,9 +99,10 @@ class Credentials:
             if (ca_file, certificate) != (self.ca_file, self.certificate):
                 # A failed load can leave a context without a key, so a scratch context goes first.
                 scratch_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-                for context in (scratch_context, self.api_context, self.peer_context, client_context):
+                for context in (scratch_context, self.peer_context, client_context):
                     tls.load_certificates(context, self._paths)
                 self.certificate = certificate
+                self.on_certificate_loaded()
                 _logger.info("loaded new certificates", extra={"expires_at": certificate.not_valid_after_utc})
         except (OSError, ValueError, ConfigurationError) as error:
             alerts.update_alert(AlertKind.CERTIFICATE, f"cannot load {self._paths.certificate}: {error}")

@@ -1,4 +1,4 @@
-"""The API between replicas, over mutual TLS. `site_monitor` and the etcd supervisor add endpoints."""
+"""The API between replicas, over mutual TLS. Other modules add endpoints for their own messages."""
 
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
@@ -44,6 +44,25 @@ class StorePiecesResponse(Struct, frozen=True, kw_only=True):
     """One for each piece."""
 
 
+class BlobKeys(Struct, frozen=True, kw_only=True):
+    keys: tuple[BlobKey, ...]
+
+
+class UploadRangeRequest(Struct, frozen=True, kw_only=True):
+    key: BlobKey
+    site_id: Name
+    offset: Count
+    end_offset: Count
+
+
+class UploadRange(Struct, frozen=True, kw_only=True):
+    data: bytes
+    """The first bytes of the range, unverified."""
+
+
+SELECT_KNOWN_BLOBS = Endpoint("/v1/peer/known-blobs", BlobKeys, BlobKeys)
+READ_UPLOAD = Endpoint("/v1/peer/upload", UploadRangeRequest, UploadRange)
+"""The bytes are empty unless the replica has the site's unfinished upload up to `end_offset`."""
 STORE_PIECES = Endpoint("/v1/peer/pieces", StorePiecesRequest, StorePiecesResponse)
 GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
 PROBE_DISK = Endpoint("/v1/peer/disk-probe", Empty, Empty)

@@ -3,14 +3,15 @@
 import asyncio
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any
 
 import aiohttp
 
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.view import Signal
-from mtfed.protocol.base import Struct
-from mtfed.protocol.client import call_endpoint, fetch_bytes
+from mtfed.protocol.base import Struct, T
+from mtfed.protocol.client import MAXIMUM_RESPONSE_SIZE, call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import (
     AddressBook,
     BlobKey,
@@ -22,9 +23,13 @@ from mtfed.protocol.cluster import (
 )
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, FormatError, RequestError, UnavailableError
+from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage.checksums import read_hashed_file, write_hashed_file
 
 TIMEOUT_SECONDS = 3.0
+_FAILURE_LIFETIME_SECONDS = 10.0
+_HEDGE_SECONDS = 1.0
+_HEDGE_BYTES_PER_SECOND = 10_000_000
 _MISSING_BLOB_CODES = (ErrorCode.NOT_FOUND, ErrorCode.NOT_CAUGHT_UP)
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +52,7 @@ class Peers:
         self._book = AddressBook(configuration)
         self._addresses = self._book.addresses
         self._failed_at: dict[str, float] = {}
+        self._calls: set[asyncio.Task[Any]] = set()
         self.disconnected_at: dict[str, float] = {}
         """When a connection to a peer first closed or was refused, since its last response."""
         self.peer_disconnected = Signal()
@@ -83,9 +89,49 @@ class Peers:
         return tuple(address.get_url(Service.API) for address in self._addresses.values())
 
     def get_names(self) -> list[str]:
-        """Return the other replicas, with the one that failed most recently last."""
-        names = (name for name in self._addresses if name != self.name)
-        return sorted(names, key=lambda name: self._failed_at.get(name, 0.0))
+        """Return the other replicas in a ring's order, which spreads the load. Failed ones come last."""
+        names, cutoff_time = list(self._addresses), time.monotonic() - _FAILURE_LIFETIME_SECONDS
+        index = names.index(self.name)
+        return sorted(
+            names[index + 1 :] + names[:index],
+            key=lambda name: max(self._failed_at.get(name, cutoff_time), cutoff_time),
+        )
+
+    async def call_hedged(
+        self, call: Callable[[str], Coroutine[None, None, T]], *, required_count: int, size: int | None
+    ) -> list[T]:
+        """Return the results of `call` for at least `required_count` peers, or raise `UnavailableError`.
+
+        It calls that many, and another one whenever a call fails or none ends in the time that `size` bytes
+        may take. Without a `size` it calls all at once. The calls that are not awaited continue.
+        """
+        names, results, errors = self.get_names(), list[T](), list[str]()
+        pending: dict[asyncio.Task[T], str] = {}
+        start_count = len(names) if size is None else required_count
+        while len(results) < required_count:
+            for name in names[:start_count]:
+                pending[task := create_shared_task(call(name))] = name
+                self._calls.add(task)
+                task.add_done_callback(self._calls.discard)
+            del names[:start_count]
+            if not pending:
+                raise UnavailableError("; ".join(errors))
+            timeout_seconds = _HEDGE_SECONDS + (size or 0) / _HEDGE_BYTES_PER_SECOND if names else None
+            finished, _ = await asyncio.wait(
+                pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            start_count = 0
+            if not finished:
+                self._failed_at |= dict.fromkeys(pending.values(), time.monotonic())
+                start_count = required_count - len(results)
+            for task in finished:
+                del pending[task]
+                try:
+                    results.append(task.result())
+                except UnavailableError as error:
+                    errors.append(str(error))
+                    start_count += 1
+        return results
 
     async def update_addresses(self, addresses: Iterable[ReplicaAddress]) -> None:
         """Adopt the metadata's addresses. Raise `ConfigurationError` if this one is old."""
@@ -102,11 +148,17 @@ class Peers:
         request: RequestT,
         *,
         timeout_seconds: float = TIMEOUT_SECONDS,
+        maximum_size: int = MAXIMUM_RESPONSE_SIZE,
     ) -> ResponseT:
         url = self._addresses[name].get_url(Service.PEER)
         try:
             response = await call_endpoint(
-                self._session, url, endpoint, request, timeout_seconds=timeout_seconds
+                self._session,
+                url,
+                endpoint,
+                request,
+                timeout_seconds=timeout_seconds,
+                maximum_size=maximum_size,
             )
         except (RequestError, UnavailableError) as error:
             raise self._record_failure(name, error) from error

@@ -22,19 +22,17 @@ from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, needs_third_answer
 from mtfed.learning.challenger import needs_initial_encoder
 from mtfed.protocol.base import Buffer
-from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.runtime.concurrency import process_cached_files
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 from mtfed.storage.records import RoundRecord
-from mtfed.updates.sums import UpdateSum
 
 
 class OptimizerStateLostError(UnavailableError):
@@ -56,10 +54,17 @@ class _Version:
 
 class Aggregator:
     def __init__(
-        self, history: History, replicator: Replicator, alerts: Alerts, *, thread_count: int
+        self,
+        history: History,
+        replicator: Replicator,
+        collector: UpdateCollector,
+        alerts: Alerts,
+        *,
+        thread_count: int,
     ) -> None:
         self._history = history
         self._replicator = replicator
+        self._collector = collector
         self._alerts = alerts
         self._thread_count = thread_count
         self.holder_history = KeyHolderHistory()
@@ -68,8 +73,6 @@ class Aggregator:
         self._version: _Version | None = None
         self._aggregate: Aggregate | None = None
         """The result for a sealed round, until that round is seen to be committed."""
-        self._early_sum: UpdateSum | None = None
-        """The updates of the open round that are already added. Losing it costs only time."""
 
     async def apply_pending_change(self, record: RoundRecord) -> None:
         """Compute the encoder that the open round `record` will commit, which no update affects."""
@@ -81,26 +84,6 @@ class Aggregator:
                 await asyncio.to_thread(
                     compute_training_encoder, layout, model, thread_count=self._thread_count
                 )
-
-    async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
-        """Add those of `receipts` whose update is stored here, to shorten the round's `aggregate_round`."""
-        async with self._lock:
-            if self._get_aggregate(record.round_number, record.is_optimizer_reset) is not None:
-                return
-            plan = await self._history.get_plan(record)
-            early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
-            stored = [
-                receipt
-                for receipt in receipts
-                if not early_sum.contains_update(receipt)
-                and self._replicator.blobs.contains_blob(records.get_update_key(receipt))
-            ]
-            async with self._repair_on_corruption(receipts):
-                await process_cached_files(
-                    lambda: early_sum.add_updates(stored, self._read_payload),
-                    [receipt.size for receipt in stored],
-                )
-            self._early_sum = early_sum
 
     async def aggregate_round(
         self, record: RoundRecord, receipts: Sequence[Receipt], answers: Sequence[Receipt]
@@ -272,7 +255,8 @@ class Aggregator:
     ) -> Aggregate:
         if parent.lacks_optimizer_state and not is_optimizer_reset:
             raise OptimizerStateLostError(f"the optimizer state of version {parent.record.version} is lost")
-        keys = [records.get_update_key(receipt) for receipt in (*receipts, *answers)]
+        collection = await self._collector.collect_updates(plan, receipts)
+        keys = [records.get_update_key(answer) for answer in answers]
         if lost_keys := await self._replicator.repair_blobs(keys, verifies_hash=False):
             raise RoundRefusedError(
                 RefusalReason.UNRECOVERABLE_UPDATE,
@@ -283,7 +267,7 @@ class Aggregator:
         if needs_initial_encoder(definition, plan):
             rebuilder = self._history.create_rebuilder(thread_count=self._thread_count)
             initial_encoder = await rebuilder.rebuild_initial_encoder(plan.base_version)
-        async with self._repair_on_corruption([*receipts, *answers]):
+        async with self._repair_on_corruption(answers):
             return await asyncio.to_thread(
                 aggregate_round,
                 definition=definition,
@@ -295,26 +279,19 @@ class Aggregator:
                 receipts=receipts,
                 answers=answers,
                 read_payload=self._read_payload,
-                early_sum=self._take_early_sum(definition, plan),
+                early_sum=collection.update_sum,
                 initial_encoder=initial_encoder,
                 thread_count=self._thread_count,
             )
 
     @contextlib.asynccontextmanager
     async def _repair_on_corruption(self, receipts: Sequence[Receipt]) -> AsyncIterator[None]:
-        """A sum stops at its first corrupt update. Verify all of them, so that one retry suffices."""
+        """The aggregation stops at its first corrupt answer. Verify both, so that one retry suffices."""
         try:
             yield
         except UnavailableError:
             await self._replicator.repair_blobs(map(records.get_update_key, receipts))
             raise
-
-    def _take_early_sum(self, definition: Definition, plan: RoundPlan) -> UpdateSum:
-        """The caller owns the result, because a failed or cancelled computation leaves it inconsistent."""
-        early_sum, self._early_sum = self._early_sum, None
-        if early_sum is not None and early_sum.plan == plan:
-            return early_sum
-        return UpdateSum(definition.layout, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
         payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))

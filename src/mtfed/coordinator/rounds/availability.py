@@ -2,10 +2,12 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.overload import TIMER_SECONDS
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.errors import UnavailableError
@@ -13,6 +15,9 @@ from mtfed.storage.blobs import BlobStore
 
 _WRITE_TIMEOUT_SECONDS = 30.0
 _ISOLATION_TIMEOUT_SECONDS = 5.0
+_BACKLOG_SECONDS = 2.0
+_BACKLOG_TIMER_COUNT = 4
+"""The backlog after a pause ends sooner."""
 
 
 def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -> None:
@@ -32,9 +37,11 @@ def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -
         raise UnavailableError(f"the disk of replica {peers.name} is much slower than those of its peers")
 
 
-async def monitor_event_loop(monitor: SiteMonitor, alerts: Alerts) -> NoReturn:
-    """Record an overload as an outage. A request needs many iterations of the loop, and times out unseen."""
-    detector = monitor.overload_detector
+async def monitor_event_loop(
+    monitor: SiteMonitor, admission: AdmissionQueue, probe_frontends: Callable[[], float], alerts: Alerts
+) -> NoReturn:
+    """Record an overload of this process or of a frontend as an outage, because requests time out unseen."""
+    detector, backlog_count = monitor.overload_detector, 0
     while True:
         detector.start_timer(time.monotonic())
         try:
@@ -42,7 +49,12 @@ async def monitor_event_loop(monitor: SiteMonitor, alerts: Alerts) -> NoReturn:
             context = monitor.get_context()
         finally:
             detector.end_timer(time.monotonic())
-        if detector.lacks_cpu_time:
+        delay_seconds = max(admission.get_longest_wait_seconds(), probe_frontends())
+        monitor.record_delay(delay_seconds)
+        backlog_count = backlog_count + 1 if delay_seconds > _BACKLOG_SECONDS else 0
+        if backlog_count:
+            monitor.record_outage(context.now - delay_seconds, context.now)
+        if detector.lacks_cpu_time or backlog_count >= _BACKLOG_TIMER_COUNT:
             alerts.update_alert(AlertKind.OVERLOAD, "this replica lacks the CPU time to answer its sites")
         elif not context.is_recovering:
             alerts.update_alert(AlertKind.OVERLOAD, None)

@@ -3,31 +3,27 @@
 import time
 from dataclasses import dataclass
 
-from mtfed.aggregation.answers import extract_envelopes, get_held_terms
+from mtfed.aggregation.answers import get_held_terms
 from mtfed.coordinator.blobs.history import History
-from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.masking.holder import hash_sealed_set
-from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.errors import ErrorCode, RequestError, RoundRefusedError, UnavailableError
 from mtfed.protocol.masking import Envelope
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
-from mtfed.runtime.concurrency import map_concurrently, process_cached_files
-from mtfed.storage import records
 from mtfed.storage.records import RoundState
 
 _MINIMUM_BATCH_LENGTH = 16
 """A request waits for this many envelopes while the round is open."""
 _MAXIMUM_BATCH_LENGTH = 128
-_AWAITED_HOLDER_WAIT_SECONDS = 0.5
-"""Until a key holder has sent its own update, its requests tell `SiteMonitor` that it is running."""
 
 
 @dataclass
 class EnvelopeRelay:
     _view: ClusterView
     _history: History
-    _replicator: Replicator
+    _collector: UpdateCollector
 
     async def list_envelopes(self, site_id: str, request: EnvelopesRequest) -> EnvelopesResponse:
         """Wait for a batch of envelopes that the key holder lacks, or for the seal."""
@@ -37,11 +33,10 @@ class EnvelopeRelay:
         self._require_unfinished(request.round_number)
         plan = await self._history.get_plan(view.round)
         terms = get_held_terms(plan, site_id)
-        wait_seconds = ENVELOPE_WAIT_SECONDS if site_id in view.receipts else _AWAITED_HOLDER_WAIT_SECONDS
         while (
             view.round.state is RoundState.OPEN
             and len(view.receipts) < request.known_count + _MINIMUM_BATCH_LENGTH
-            and (remaining_seconds := start_time + wait_seconds - time.monotonic()) > 0
+            and (remaining_seconds := start_time + ENVELOPE_WAIT_SECONDS - time.monotonic()) > 0
         ):
             await view.wait_for_change(view.revision, remaining_seconds)
         self._require_unfinished(request.round_number)
@@ -64,17 +59,8 @@ class EnvelopeRelay:
             raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
 
     async def _read_envelopes(self, plan: RoundPlan, receipts: list[Receipt], index: int) -> list[Envelope]:
-        def read_local_envelope(receipt: Receipt) -> Envelope | None:
-            payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))
-            return None if payload is None else extract_envelopes(plan, receipt, payload)[index]
-
-        async def fetch_envelope(receipt: Receipt) -> Envelope:
-            payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
-            return extract_envelopes(plan, receipt, payload)[index]
-
-        local = await process_cached_files(
-            lambda: list(map(read_local_envelope, receipts)), [receipt.size for receipt in receipts]
-        )
-        missing = [receipt for receipt, envelope in zip(receipts, local, strict=True) if envelope is None]
-        fetched = iter([envelope async for envelope in map_concurrently(fetch_envelope, missing)])
-        return [envelope or next(fetched) for envelope in local]
+        try:
+            envelopes = (await self._collector.collect_updates(plan, receipts)).envelopes
+        except RoundRefusedError as error:  # The leader finds that too, once the round is sealed.
+            raise UnavailableError(str(error)) from error
+        return [envelopes[receipt.site_id].select_envelope(receipt, index) for receipt in receipts]

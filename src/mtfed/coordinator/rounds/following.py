@@ -2,21 +2,22 @@
 
 import asyncio
 import contextlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from mtfed.coordinator.blobs.history import History
-from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.coordinator.rounds.key_holders import needs_answers
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.rounds import Receipt
-from mtfed.storage import records
+from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage.records import RoundRecord, RoundState
 
-_BLOB_CHECK_SECONDS = 1.0
+_CHANGE_TIMEOUT_SECONDS = 1.0
+_BATCH_INTERVAL_SECONDS = 0.1
 BATCH_LENGTH = 16
 
 
@@ -25,9 +26,10 @@ class RoundFollower:
     _view: ClusterView
     _election: Election
     _history: History
-    _replicator: Replicator
+    _collector: UpdateCollector
     _aggregator: Aggregator
     _metrics: Metrics
+    _batches: set[asyncio.Task[None]] = field(default_factory=set)
 
     async def follow_round(self) -> None:
         record = self._view.round
@@ -54,22 +56,30 @@ class RoundFollower:
                     with contextlib.suppress(RoundRefusedError):
                         await self._aggregator.aggregate_round(record, receipts, answers)
                 return
-            await self._aggregator.add_early(record, receipts)  # While the key holders answer.
-            await view.wait_for_change(revision, _BLOB_CHECK_SECONDS)
+            with contextlib.suppress(RoundRefusedError):  # While the key holders answer.
+                await self._collector.collect_updates(plan, receipts)
+            await view.wait_for_change(revision, _CHANGE_TIMEOUT_SECONDS)
 
     async def _add_arriving_updates(self, record: RoundRecord) -> None:
         """Add the updates in batches until the round is sealed, so that few remain to be added then."""
-        view = self._view
-        stored: dict[str, Receipt] = {}
-        added_count = 0
+        view, plan = self._view, await self._history.get_plan(record)
+
+        async def collect_batch(receipts: list[Receipt]) -> None:
+            await self._collector.collect_updates(plan, receipts)
+            self._metrics.early_updates.inc(len(receipts))
+
+        requested_sites: set[str] = set()
         while view.round is record:
-            for site_id in view.receipts.keys() - stored.keys():
-                if self._replicator.blobs.contains_blob(records.get_update_key(view.receipts[site_id])):
-                    stored[site_id] = view.receipts[site_id]
-            if len(stored) - added_count >= BATCH_LENGTH:
-                added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.
-                await self._aggregator.add_early(record, list(stored.values())[:added_count])
-                self._metrics.early_updates.inc(BATCH_LENGTH)
-                await asyncio.sleep(0)  # Small updates are added without suspending.
+            if len(view.receipts) - len(requested_sites) >= BATCH_LENGTH:
+                site_ids = view.receipts.keys() - requested_sites
+                requested_sites |= site_ids
+                # The aggregation repeats a batch that has failed.
+                self._batches.add(
+                    task := create_shared_task(
+                        collect_batch([view.receipts[site_id] for site_id in site_ids])
+                    )
+                )
+                task.add_done_callback(self._batches.discard)
+                await view.round_changed.wait(_BATCH_INTERVAL_SECONDS)
             else:
-                await view.wait_for_change(view.revision, _BLOB_CHECK_SECONDS)
+                await view.wait_for_change(view.revision, _CHANGE_TIMEOUT_SECONDS)

@@ -5,30 +5,33 @@ the receipt transaction make it part of the round.
 """
 
 import asyncio
-import time
+import contextlib
+import functools
 import uuid
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 
 from mtfed.aggregation.answers import get_answer_size, get_held_terms, summarize_answer
 from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.piece_writer import PieceWrite, Validator
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
 from mtfed.coordinator.cluster.group_commit import GroupCommitter
+from mtfed.coordinator.cluster.peer_api import READ_UPLOAD, UploadRangeRequest
+from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.signing import create_update_statement, verify_signature
 from mtfed.protocol.site_api import UploadRequest, UploadResponse
-from mtfed.runtime.concurrency import create_shared_task, process_cached_files
+from mtfed.runtime.concurrency import create_shared_task
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.files import discard_temporary_file, read_range, write_range
+from mtfed.storage.files import discard_temporary_file
 from mtfed.storage.records import ROUND_KEY, RoundState
 from mtfed.updates.assignments import get_member
 from mtfed.updates.encoding import get_update_size, validate_update
@@ -36,9 +39,7 @@ from mtfed.updates.segments import UpdateCodec
 
 _RECEIPT_WAIT_SECONDS = 2.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""
-
-
-_Validator = Callable[[bytes], UpdateSummary]
+_MAXIMUM_RANGE_SIZE = 4 * 1024**2
 
 
 @dataclass
@@ -46,8 +47,6 @@ class _Upload:
     transfer: OutgoingTransfer
     """Its file holds the first `offset` bytes, until the update moves into the blob store."""
     offset: int = 0
-    is_stored: bool = False
-    """Whether the update is in the blob store."""
     completion: asyncio.Task[Receipt] | None = None
 
 
@@ -56,33 +55,38 @@ class Ingest:
 
     _ACCEPTING_STATE = RoundState.OPEN
     _RECEIPT_PREFIX = records.RECEIPT_PREFIX
+    _IS_FOR_ALL_REPLICAS = False
 
     def __init__(
         self,
         view: ClusterView,
         history: History,
         replicator: Replicator,
+        peers: Peers,
         metrics: Metrics,
-        *,
-        thread_count: int,
     ) -> None:
         self._view = view
         self._history = history
         self._replicator = replicator
         self._blobs = replicator.blobs
+        self._peers = peers
         self._metrics = metrics
         self._group_committer = GroupCommitter(view)
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
-        # Threads of its own, which bound the number of whole updates in memory.
-        self._validation_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="validation")
 
     async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:
-        started_at = time.monotonic()
         offset, receipt = await self._advance_upload(site_id, public_key, request)
-        return UploadResponse(
-            offset=offset, receipt=receipt, processing_seconds=time.monotonic() - started_at
-        )
+        return UploadResponse(offset=offset, receipt=receipt)
+
+    async def read_upload(self, request: UploadRangeRequest) -> bytes:
+        """Answer `READ_UPLOAD`."""
+        upload = self._uploads.get(request.site_id)
+        if upload is not None and upload.transfer.key == request.key and upload.offset >= request.end_offset:
+            size = min(request.end_offset - request.offset, _MAXIMUM_RANGE_SIZE)
+            with contextlib.suppress(OSError):  # The upload may just have ended.
+                return bytes(await upload.transfer.read_bytes(request.offset, size))
+        return b""
 
     def discard_closed_uploads(self) -> None:
         """Delete the partial uploads of rounds that are no longer open."""
@@ -110,20 +114,16 @@ class Ingest:
             return request.size, await self._resolve_closed_upload(site_id, request)
         plan = await self._history.get_plan(self._view.round)
         await self._check_size(site_id, plan, request)
+        if not request.data:
+            self._verify_signature(site_id, public_key, request)
         async with self._locks.setdefault(site_id, asyncio.Lock()):
             upload = self._get_upload(site_id, request)
-            if request.data:
-                await self._append_forwarded_bytes(site_id, upload, request.offset)
-            if request.data and request.offset == upload.offset:
-                await self._append_piece(site_id, upload, request.data)
-                self._metrics.uploaded_bytes.inc(len(request.data))
-                reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, request.round_number)
-            if upload.offset < request.size:
-                return upload.offset, None
             if upload.completion is None:
+                if (last_piece := await self._take_piece(site_id, plan, upload, request)) is None:
+                    return upload.offset, None
                 self._verify_signature(site_id, public_key, request)
                 upload.completion = create_shared_task(
-                    self._complete_upload(site_id, public_key, request, plan, upload)
+                    self._complete_upload(site_id, public_key, request, plan, upload.transfer, last_piece)
                 )
         await asyncio.wait([upload.completion], timeout=_RECEIPT_WAIT_SECONDS)
         if not upload.completion.done():
@@ -139,8 +139,8 @@ class Ingest:
             UpdateCodec.from_plan(definition.layout, plan), get_member(plan, site_id).label_counts
         )
 
-    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> _Validator:
-        return lambda payload: validate_update(definition.layout, plan, site_id=site_id, payload=payload)
+    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> Validator:
+        return functools.partial(_validate_update, definition.layout, site_id)
 
     def _is_open(self, round_number: int) -> bool:
         return (
@@ -189,56 +189,92 @@ class Ingest:
             if upload.completion is not None and not upload.completion.done():
                 raise UnavailableError("another update from this site is being processed")
             self._discard_upload(site_id, upload)
-        blobs = self._blobs
-        path = blobs.temporary_directory / uuid.uuid4().hex
+        path = self._blobs.temporary_directory / uuid.uuid4().hex
         transfer = self._replicator.create_transfer(
             key, path, size=request.size, owner=self._RECEIPT_PREFIX + site_id
         )
         upload = self._uploads[site_id] = _Upload(transfer)
-        # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
-        if blobs.contains_blob(key):
-            upload.offset, upload.is_stored = request.size, True
         return upload
 
     def _discard_upload(self, site_id: str, upload: _Upload) -> None:
         if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
             del self._uploads[site_id]
-            if not upload.is_stored:
+            if upload.transfer.path.parent == self._blobs.temporary_directory:
                 discard_temporary_file(upload.transfer.path)
 
-    async def _append_forwarded_bytes(self, site_id: str, upload: _Upload, end_offset: int) -> None:
-        """Fill the gap up to `end_offset` with the pieces that a gateway has sent to other replicas."""
-        while upload.offset < end_offset and (
-            data := await self._replicator.receiver.read_forwarded_bytes(
-                upload.transfer.key, owner=upload.transfer.owner, offset=upload.offset, end_offset=end_offset
-            )
+    async def _take_piece(
+        self, site_id: str, plan: RoundPlan, upload: _Upload, request: UploadRequest
+    ) -> PieceWrite | None:
+        """Append the request's data, or return it unwritten if it completes the update."""
+        path, key = upload.transfer.path, upload.transfer.key
+        # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
+        if self._blobs.is_known(key) and (payload := await asyncio.to_thread(self._blobs.get_blob, key)):
+            if len(payload) != request.size:
+                raise RequestError(
+                    ErrorCode.DIGEST_MISMATCH, f"blob {key} does not have {request.size} bytes"
+                )
+            return PieceWrite(path, 0, payload, key)
+        while (
+            request.data
+            and upload.offset < request.offset
+            and (data := await self._fetch_range(site_id, upload, request.offset))
         ):
-            await self._append_piece(site_id, upload, data)
+            await self._append_piece(site_id, plan, upload, data)
+        if not request.data or request.offset != upload.offset:
+            return None
+        is_last = request.offset + len(request.data) == request.size
+        if not is_last:
+            await self._append_piece(site_id, plan, upload, request.data)
+        self._metrics.uploaded_bytes.inc(len(request.data))
+        reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, request.round_number)
+        return PieceWrite(path, request.offset, request.data, key) if is_last else None
 
-    async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
+    async def _fetch_range(self, site_id: str, upload: _Upload, end_offset: int) -> bytes:
+        """Return the upload's next bytes, if a gateway has sent them to another replica."""
+        request = UploadRangeRequest(
+            key=upload.transfer.key, site_id=site_id, offset=upload.offset, end_offset=end_offset
+        )
+
+        async def read_upload(name: str) -> bytes:
+            if not (data := (await self._peers.call_endpoint(name, READ_UPLOAD, request)).data):
+                raise UnavailableError(f"replica {name} lacks the upload of site {site_id}")
+            return data
+
+        with contextlib.suppress(UnavailableError):
+            return (await self._peers.call_hedged(read_upload, required_count=1, size=None))[0]
+        return b""
+
+    async def _append_piece(self, site_id: str, plan: RoundPlan, upload: _Upload, data: bytes) -> None:
         try:
-            await asyncio.to_thread(write_range, upload.transfer.path, upload.offset, data)
+            await self._replicator.writer.write_piece(
+                PieceWrite(upload.transfer.path, upload.offset, data), plan
+            )
         except UnavailableError:
             self._discard_upload(site_id, upload)
             raise
+        upload.transfer.cache_bytes(upload.offset, data)
         upload.offset += len(data)
-        if upload.offset < upload.transfer.size:
-            upload.transfer.forward_prefix(upload.offset)
+        upload.transfer.forward_prefix(upload.offset)
 
     async def _complete_upload(
-        self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
+        self,
+        site_id: str,
+        public_key: bytes,
+        request: UploadRequest,
+        plan: RoundPlan,
+        transfer: OutgoingTransfer,
+        last_piece: PieceWrite,
     ) -> Receipt:
-        validate_payload = self._create_validator(
+        validator = self._create_validator(
             await self._history.get_definition(plan.base_version), plan, site_id
         )
-        summary = await process_cached_files(
-            lambda: validate_payload(self._read_upload(upload)),
-            [upload.transfer.size],
-            executor=self._validation_executor,
-        )
+        summary = await self._replicator.writer.write_piece(replace(last_piece, validator=validator), plan)
+        assert summary is not None
         reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
-        await asyncio.to_thread(self._store_upload, upload)
-        durability_conditions = await self._replicator.replicate_blob(upload.transfer)
+        transfer.cache_bytes(last_piece.offset, last_piece.data)
+        durability_conditions = await self._replicator.replicate_blob(
+            transfer, is_for_all=self._IS_FOR_ALL_REPLICAS
+        )
         reach_failpoint(Failpoint.INGEST_DURABLE, plan.round_number)
         receipt = Receipt(
             site_id=site_id,
@@ -258,20 +294,6 @@ class Ingest:
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
         return await self._resolve_closed_upload(site_id, request)
 
-    def _read_upload(self, upload: _Upload) -> bytes:
-        key, size = upload.transfer.key, upload.transfer.size
-        payload = self._blobs.get_blob(key) if upload.is_stored else read_range(upload.transfer.path, 0, size)
-        if payload is None or len(payload) != size or hash_bytes(payload) != key.digest:
-            raise RequestError(ErrorCode.DIGEST_MISMATCH, f"the {size} bytes do not have digest {key.digest}")
-        return payload
-
-    def _store_upload(self, upload: _Upload) -> None:
-        if not upload.is_stored:
-            self._blobs.adopt_files({upload.transfer.path: upload.transfer.key})
-            upload.is_stored = True
-        elif not self._blobs.verify_blob(upload.transfer.key):
-            raise UnavailableError(f"the local copy of blob {upload.transfer.key} is gone")
-
     async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:
         site = self._view.sites[receipt.site_id]
         if site.is_revoked or site.public_key != receipt.public_key:
@@ -288,6 +310,7 @@ class AnswerIngest(Ingest):
 
     _ACCEPTING_STATE = RoundState.SEALED
     _RECEIPT_PREFIX = records.ANSWER_PREFIX
+    _IS_FOR_ALL_REPLICAS = True
 
     async def find_receipt(self, site_id: str, round_number: int) -> Receipt | None:
         return self._view.answers.get(site_id) if self._is_open(round_number) else None
@@ -298,8 +321,17 @@ class AnswerIngest(Ingest):
     def _get_maximum_size(self, definition: Definition, plan: RoundPlan, site_id: str) -> int:
         return get_answer_size(get_held_terms(plan, site_id))
 
-    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> _Validator:
+    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> Validator:
         if not self._is_open(plan.round_number):
             raise RequestError(ErrorCode.LATE, f"round {plan.round_number} has finished")
-        terms, receipts = get_held_terms(plan, site_id), self._view.get_sorted_receipts()
-        return lambda payload: summarize_answer(terms, receipts, site_id=site_id, payload=payload)
+        return functools.partial(_summarize_answer, self._view.get_sorted_receipts(), site_id)
+
+
+def _validate_update(layout: Layout, site_id: str, plan: RoundPlan, payload: bytes) -> UpdateSummary:
+    return validate_update(layout, plan, site_id=site_id, payload=payload)
+
+
+def _summarize_answer(
+    receipts: Sequence[Receipt], site_id: str, plan: RoundPlan, payload: bytes
+) -> UpdateSummary:
+    return summarize_answer(get_held_terms(plan, site_id), receipts, site_id=site_id, payload=payload)

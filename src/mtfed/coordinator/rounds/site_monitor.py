@@ -59,6 +59,8 @@ class LivenessReport(Struct, frozen=True, kw_only=True):
     unreachable_peers: tuple[Name, ...] = ()
     """The receiver relays them to these replicas, which the sender cannot reach."""
     requests_table: bool = False
+    is_delayed: bool = False
+    """Whether the requests of the sender's sites have just had to wait."""
 
 
 class LivenessResponse(Struct, frozen=True, kw_only=True):
@@ -104,6 +106,7 @@ class SiteMonitor:
         self._checked_at = self._disturbed_at = -math.inf
         self._machine: RoundMachine | None = None
         self._slow_round_counts = Counter[str]()
+        self._is_delayed = False
         self._checked = Signal()
         self._contact_times: dict[str, float] = {}
         self._synchronized_at = -math.inf
@@ -143,6 +146,12 @@ class SiteMonitor:
             reconnected_at=min(reconnected_at, self._outage[1] + _MAXIMUM_GATEWAY_SECONDS),
             disturbed_at=self._disturbed_at,
         )
+
+    def record_delay(self, seconds: float) -> None:
+        """Record for how long the sites' requests now wait in a frontend or for their admission."""
+        self._is_delayed = seconds > _LATE_SECONDS
+        if self._is_delayed:
+            self._disturbed_at = time.monotonic()
 
     def _detect_late_replicas(self, now: float) -> None:
         silences = (now - contact_time for contact_time in self._contact_times.values())
@@ -273,6 +282,8 @@ class SiteMonitor:
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
         self._merge_processes(report.sender, report.processes)
+        if report.is_delayed:
+            self._disturbed_at = time.monotonic()
         for name in self._unreported_sites.keys() & report.unreachable_peers:
             self._unreported_sites[name].update(item.site_id for item in report.processes)
         sends_table = report.requests_table or report.sender in self._unreachable_peers
@@ -341,6 +352,7 @@ class SiteMonitor:
             processes=self._list_processes(site_ids),
             unreachable_peers=tuple(self._unreachable_peers),
             requests_table=requests_table,
+            is_delayed=self._is_delayed,
         )
         try:
             response = await self._peers.call_endpoint(name, REPORT_LIVENESS, report)

@@ -11,12 +11,12 @@ import polars as pl
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY, stage_output
 from mtfed.data.schema import MAXIMUM_CODE_COUNT
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.settings import MAXIMUM_SITE_COUNT
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.simulation.synthetic import large_cohort
 from mtfed.simulation.synthetic.catalog import MINIMUM_SITE_SIZE, VARIANTS
 from mtfed.simulation.synthetic.cohort import SyntheticCohort, compute_default_subject_count
 
-MAXIMUM_SITE_COUNT = 8000
 _MAXIMUM_THREAD_COUNT = 8
 
 

@@ -1,0 +1,144 @@
+"""The main process's side of its frontends: it runs their site requests, and tracks their connections."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import socket
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.frontend_messages import (
+    DOWNLOAD_PATTERN,
+    ConnectionClosed,
+    DownloadEnded,
+    FrontendMessage,
+    MainMessage,
+    Ping,
+    Pong,
+    SiteRequest,
+    SiteResponse,
+    Start,
+    Stop,
+)
+from mtfed.coordinator.api.listeners import start_listening
+from mtfed.coordinator.processes.channel import Channel
+from mtfed.protocol.base import encode
+from mtfed.protocol.site_api import DOWNLOAD_PATH
+from mtfed.runtime.concurrency import cancel_tasks
+
+_decoder = msgspec.msgpack.Decoder(FrontendMessage)
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Connection:
+    connected: bool = True
+
+
+@dataclass(frozen=True)
+class SiteService:
+    handle_request: Callable[[SiteRequest, Connection], Awaitable[bytes | Path]]
+    """It returns the response's body, or the file that has it."""
+    outcomes: serving.RequestOutcomes
+    count_download: Callable[[int], None]
+
+
+class Frontends:
+    def __init__(self, listeners: Sequence[socket.socket]) -> None:
+        self._listeners = listeners
+        self._channels: list[Channel] = []
+        self._connections: dict[tuple[int, int], Connection] = {}
+        self._service: SiteService | None = None
+        self._requests: set[asyncio.Task[None]] = set()
+        self._start: Start | None = None
+        self._ping_times: dict[int, float] = {}
+        """By frontend, for the pings that have no answer yet."""
+        self._backlog_seconds: dict[int, float] = {}
+
+    async def attach_processes(self, connections: Sequence[socket.socket]) -> list[Channel]:
+        """Use the processes that run `run_frontend` at the other ends of `connections`."""
+        for index, connection in enumerate(connections):
+            self._channels.append(
+                await Channel.open(connection, functools.partial(self._receive_frame, index))
+            )
+        return self._channels
+
+    @contextlib.asynccontextmanager
+    async def serve_api(self, service: SiteService, start: Start) -> AsyncIterator[None]:
+        start_listening(self._listeners)
+        self._service, self._start = service, start
+        self.reload_certificate()
+        try:
+            yield
+        finally:
+            self._service = self._start = None
+            self.broadcast_message(Stop())
+            await cancel_tasks(list(self._requests))
+
+    def reload_certificate(self) -> None:
+        if self._start is not None:
+            self.broadcast_message(self._start)
+
+    def probe_delay(self) -> float:
+        """Return how late the slowest frontend was since the last call, and ping them for the next one."""
+        now = time.monotonic()
+        seconds = max(
+            [0.0, *self._backlog_seconds.values(), *(now - sent_at for sent_at in self._ping_times.values())]
+        )
+        for index, channel in enumerate(self._channels):
+            if index not in self._ping_times:
+                self._ping_times[index] = now
+                channel.send_frame(msgspec.msgpack.encode(Ping()))
+        return seconds
+
+    def broadcast_message(self, message: MainMessage) -> None:
+        frame = msgspec.msgpack.encode(message)
+        for channel in self._channels:
+            channel.send_frame(frame)
+
+    def _receive_frame(self, index: int, frame: bytes) -> None:
+        match message := _decoder.decode(frame):
+            case ConnectionClosed():
+                self._connections.pop((index, message.connection_id), Connection()).connected = False
+            case Pong():
+                del self._ping_times[index]
+                self._backlog_seconds[index] = message.backlog_seconds
+            case DownloadEnded() if self._service:
+                self._service.count_download(message.sent_size)
+            case SiteRequest() if self._service:
+                connection = self._connections.setdefault((index, message.connection_id), Connection())
+                task = asyncio.create_task(
+                    _answer_request(self._service, self._channels[index], message, connection)
+                )
+                self._requests.add(task)
+                task.add_done_callback(self._requests.discard)
+
+
+async def _answer_request(
+    service: SiteService, channel: Channel, request: SiteRequest, connection: Connection
+) -> None:
+    route = DOWNLOAD_PATH if DOWNLOAD_PATTERN.fullmatch(request.path) else request.path
+    try:
+        result = await service.handle_request(request, connection)
+    except serving.REFUSED_ERRORS as error:
+        refusal = serving.describe_error(error)
+        closes_connection = service.outcomes.record_refusal(route, refusal)
+        response = SiteResponse(
+            request.request_id, refusal.code.http_status, encode(refusal), None, closes_connection
+        )
+    except Exception:
+        _logger.exception("cannot answer a request to %s", route)
+        response = SiteResponse(request.request_id, 500)
+    else:
+        service.outcomes.record_success(route)
+        if isinstance(result, Path):
+            response = SiteResponse(request.request_id, file_path=str(result))
+        else:
+            response = SiteResponse(request.request_id, body=result)
+    channel.send_frame(msgspec.msgpack.encode(response))

@@ -1,0 +1,86 @@
+"""Calls in job processes. In a thread, each of their system calls would take the GIL from the event loop."""
+
+import asyncio
+import itertools
+import pickle
+import socket
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import cast
+
+from mtfed.coordinator.processes.channel import Channel, read_frame, write_frame
+from mtfed.protocol.base import T
+
+_THREAD_COUNT = 8
+"""In each process, so that waits for the disk overlap."""
+_ID_SIZE = 8
+_CONTEXT_ID = bytes(_ID_SIZE)
+
+
+class _JobProcess:
+    channel: Channel
+
+    def __init__(self) -> None:
+        self.context: object = None
+        self.results: dict[bytes, asyncio.Future[memoryview]] = {}
+
+    def receive_result(self, frame: bytes) -> None:
+        if not (result := self.results.pop(frame[:_ID_SIZE])).cancelled():
+            result.set_result(memoryview(frame)[_ID_SIZE:])
+
+
+class JobPool:
+    """Without processes, it calls the functions in threads."""
+
+    def __init__(self) -> None:
+        self._processes: list[_JobProcess] = []
+        self._job_numbers = itertools.count(1)
+
+    async def attach_processes(self, connections: Sequence[socket.socket]) -> list[Channel]:
+        """Use the processes that run `serve_jobs` at the other ends of `connections`."""
+        for connection in connections:
+            self._processes.append(process := _JobProcess())
+            process.channel = await Channel.open(connection, process.receive_result)
+        return [process.channel for process in self._processes]
+
+    async def run_job(self, function: Callable[..., T], *arguments: object, context: object) -> T:
+        """Return `function(*arguments, context=context)`.
+
+        The immutable `context` is sent to a process only if it is not the object that was sent last.
+        """
+        if not self._processes:
+            return await asyncio.to_thread(function, *arguments, context=context)
+        process = min(self._processes, key=lambda process: len(process.results))
+        if context is not None and context is not process.context:
+            process.channel.send_frame(_CONTEXT_ID, pickle.dumps(context))
+            process.context = context
+        job_id = next(self._job_numbers).to_bytes(_ID_SIZE)
+        process.channel.send_frame(job_id, pickle.dumps((function, arguments, context is not None)))
+        result = process.results[job_id] = asyncio.get_running_loop().create_future()
+        value, error = pickle.loads(await result)
+        if error is not None:
+            raise error
+        return cast(T, value)
+
+
+def serve_jobs(connection: socket.socket) -> None:
+    """Run the jobs of a `JobPool` until `connection` closes."""
+    lock, executor = threading.Lock(), ThreadPoolExecutor(_THREAD_COUNT)
+
+    def run_job(frame: bytes, context: object) -> None:
+        try:
+            function, arguments, has_context = pickle.loads(memoryview(frame)[_ID_SIZE:])
+            outcome = pickle.dumps((function(*arguments, context=context if has_context else None), None))
+        except Exception as error:
+            outcome = pickle.dumps((None, error))
+        with lock:
+            write_frame(connection, frame[:_ID_SIZE] + outcome)
+
+    context: object = None
+    with connection.makefile("rb") as file:
+        while frame := read_frame(file):
+            if frame.startswith(_CONTEXT_ID):
+                context = pickle.loads(frame[_ID_SIZE:])
+            else:
+                executor.submit(run_job, frame, context)

@@ -1,0 +1,161 @@
+"""A replica's worker processes, its admission control, and updates that only a majority stores."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import ssl
+import sys
+
+import psutil
+import pytest
+
+from mtfed.admin.audit import audit_federation
+from mtfed.coordinator.api.listeners import accept_connection, bind_listeners, start_listening
+from mtfed.coordinator.rounds.admission import AdmissionQueue
+from mtfed.protocol.cluster import BlobKind
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.simulation.cluster import ClusterOptions
+from mtfed.storage.records import get_update_key
+from tests.admin.commands import are_replicas_ready, wait_for_status
+from tests.coordinator.clusters import apply_settings, get_replica_blob_path, list_blob_paths
+from tests.coordinator.slow_handshakes import HANDSHAKE_SECONDS
+from tests.site.federation import wait_until
+from tests.support.system import is_alive
+
+
+def count_elections(cluster):
+    return sum(
+        replica.log_path.read_text().count("became the leader") for replica in cluster.replicas.values()
+    )
+
+
+async def test_a_burst_of_handshakes_does_not_change_the_leader(start_cluster):
+    options = ClusterOptions(replica_modules=["tests.coordinator.slow_handshakes"])
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1, options=options)
+    await cluster.wait_for_version(1)
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as arrival:
+        await apply_settings(cluster, last_version=2)
+        await cluster.supervise_operation(arrival, "an open round")  # The leader's timeout is then 3 s.
+        leader, election_count = cluster.replicas[cluster.get_leader_name()], count_elections(cluster)
+        context = ssl.create_default_context(cafile=leader.paths.ca_certificate)
+        context.check_hostname = False
+        connections = await asyncio.gather(
+            *(
+                asyncio.open_connection(
+                    leader.address.host, leader.address.port, ssl=context, server_hostname="slow"
+                )
+                for _ in range(round(20 / HANDSHAKE_SECONDS))
+            )
+        )
+        for _, writer in connections:
+            writer.transport.abort()
+    await cluster.wait_for_version(2)
+    assert count_elections(cluster) == election_count
+
+
+def test_a_connection_whose_client_has_given_up_gets_no_handshake():
+    with bind_listeners("127.0.0.1", 0) as (listener,):
+        start_listening([listener])
+        with socket.create_connection(listener.getsockname()) as abandoned:
+            abandoned.sendall(b"hello")
+        with (
+            socket.create_connection(listener.getsockname()) as waiting,
+            accept_connection(listener) as accepted,
+        ):
+            assert accepted.getpeername() == waiting.getsockname()
+
+
+async def test_a_round_awaits_the_sites_whose_requests_a_frontend_delays(start_cluster):
+    """The main process keeps running, and would take the silent sites for crashed ones."""
+    cluster = await start_cluster(site_count=3, last_version=2)
+    await cluster.wait_for_version(2)
+    replica = cluster.replicas["replica-1"]
+    workers = replica.list_processes()[1:]
+    frontends = workers[: len(workers) // 2]
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as arrival:
+        await apply_settings(cluster, last_version=3)
+        await cluster.supervise_operation(arrival, "a slow site")
+        for process in frontends:
+            process.suspend()
+    await wait_until(lambda: "lacks the CPU time" in replica.log_path.read_text())
+    await asyncio.sleep(3)
+    for process in frontends:
+        process.resume()
+    await cluster.wait_for_version(3)
+    assert (cluster.last_round, cluster.rounds[3].update_count) == (3, 3)
+
+
+async def test_a_backlog_of_uploads_delays_neither_short_requests_nor_other_tasks():
+    admission, admitted = AdmissionQueue(), []
+
+    async def run_request(is_upload):
+        await admission.wait_for_turn(is_upload=is_upload)
+        admitted.append(is_upload)
+
+    requests = asyncio.gather(*map(run_request, [True] * 1000 + [False] * 100))
+    for _ in range(10):  # A transaction needs about this many iterations of the event loop.
+        await asyncio.sleep(0)
+    assert 0 < len(admitted) < 200 and admission.get_longest_wait_seconds() > 0
+    await requests
+    assert sum(admitted[:220]) <= 120 and admission.get_longest_wait_seconds() == 0
+
+
+@pytest.mark.parametrize("index", [0, 1, -1], ids=["main", "frontend", "job"])
+async def test_the_loss_of_one_process_ends_the_whole_replica(start_cluster, index):
+    cluster = await start_cluster()
+    replica = cluster.replicas["replica-1"]
+    await replica.kill()
+    process = await asyncio.create_subprocess_exec(
+        sys.executable,
+        "-m",
+        "mtfed",
+        "coordinator",
+        "run",
+        replica.paths.root,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        await wait_for_status(cluster.admin_directory, are_replicas_ready)
+        members = [psutil.Process(process.pid), *psutil.Process(process.pid).children()]
+        os.kill(members[index].pid, signal.SIGKILL)
+        _, output = await process.communicate()
+        await wait_until(lambda: not any(map(is_alive, members)))
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+    assert process.returncode != 0 and (b"a worker process has exited" in output) == (index != 0)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_a_round_commits_from_partial_sums_after_a_minority_has_lost_its_disks(
+    start_cluster, replica_count
+):
+    cluster = await start_cluster(replica_count=replica_count, site_count=8, last_version=1)
+    await cluster.wait_for_version(1)
+    replicas = list(cluster.replicas.values())
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SEAL_DECIDED, lambda _: True) as arrival:
+        await apply_settings(cluster, last_version=2)
+        leader = cluster.replicas[(await cluster.supervise_operation(arrival, "the seal")).arrival.name]
+        copy_count = sum(
+            path.name.startswith("2-") for item in replicas for path in list_blob_paths(item, BlobKind.UPDATE)
+        )
+        assert 8 * (replica_count // 2 + 1) <= copy_count < 8 * replica_count
+        lost = [leader, *(replica for replica in replicas if replica is not leader)][: replica_count // 2]
+        for replica in lost:
+            await replica.kill()
+            shutil.rmtree(replica.paths.data_directory)
+    await cluster.wait_for_version(2)
+    assert (cluster.last_round, cluster.rounds[2].update_count) == (2, 8)
+
+    for replica in lost:
+        await replica.start()
+    await cluster.wait_until_ready()
+    for receipt in (await cluster.admin.get_manifest(2)).receipts:
+        paths = [get_replica_blob_path(replica, get_update_key(receipt)) for replica in replicas]
+        assert sum(path.exists() for path in paths) > replica_count // 2
+    report = await audit_federation(cluster.admin)  # It adds the updates themselves.
+    assert (report.violations, report.recomputed_versions) == ((), (1, 2))
