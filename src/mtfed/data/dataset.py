@@ -59,12 +59,14 @@ def load_site_dataset(
     rules_path: Path | None = None,
     policy: ReadPolicy = UNRESTRICTED,
     replaces_cache: bool = True,
+    is_preview: bool = False,
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
     With `cache_directory`, which holds one dataset, the events are a read-only memory map. `rules_path` is
     the file in which the site keeps the rules that it proposes for another tool's events. Without
-    `replaces_cache`, only the incremental cache of the same schema and policy is used.
+    `replaces_cache`, only the incremental cache of the same schema and policy is used. With
+    `is_preview`, a large site without a cache has features only for a sample of its subjects.
     """
     directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
 
@@ -81,7 +83,7 @@ def load_site_dataset(
         uses_cache = replaces_cache or (
             cache and cache.header.event_files and cache.header.schema_key == source.schema_key
         )
-        return _load_through_cache(source, cache_directory if uses_cache else None)
+        return _load_through_cache(source, cache_directory if uses_cache else None, is_preview=is_preview)
 
     dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)
     from mtfed.data.rules.mapping import read_directory_mapping
@@ -98,7 +100,7 @@ def load_site_dataset(
     )
 
 
-def _load_through_cache(source: SiteSource, cache_directory: Path | None) -> SiteDataset:
+def _load_through_cache(source: SiteSource, cache_directory: Path | None, *, is_preview: bool) -> SiteDataset:
     with contextlib.ExitStack() as stack:
         if cache_directory is not None:
             with translate_write_errors(cache_directory):
@@ -112,7 +114,7 @@ def _load_through_cache(source: SiteSource, cache_directory: Path | None) -> Sit
             stack.callback(remove_unused_files, cache_directory)
         from mtfed.data.site_cache import build_site_dataset
 
-        return build_site_dataset(source, cache_directory)
+        return build_site_dataset(source, cache_directory, is_preview=is_preview)
 
 
 def load_dataset(

@@ -1,8 +1,9 @@
 """The passes over the events of a directory, which give its features and the times of its last events."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime, timedelta
+from typing import NamedTuple
 
 import polars as pl
 
@@ -25,6 +26,7 @@ from mtfed.data.labels.rows import (
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.parquet import translate_errors
 from mtfed.data.meds.reader import MedsReader
+from mtfed.data.pipeline import consume_items
 from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.normalization import NORMALIZED_COLUMNS, STORED_SCHEMA, ReadRules, annotate_events
@@ -103,6 +105,13 @@ def _compile_rules(reader: MedsReader, features: Sequence[FeatureSpec]) -> ReadR
     )
 
 
+class _Frame(NamedTuple):
+    stored: pl.DataFrame
+    versions: pl.DataFrame
+    events: pl.DataFrame
+    """The last version of each result."""
+
+
 class EventPass:
     """Reads the events of the subjects in `rows` once, for their features and their inspection."""
 
@@ -127,16 +136,23 @@ class EventPass:
         survey = Survey(reader.rules, reader.mapping) if is_surveying else survey
         last_rows = self._rows.find_last_rows().select(ROW_KEY)
         self._next_timeline_id = Timelines.find_first_id(last_rows["subject_id"], self.timeline_rows)
-        with translate_errors(reader.directory):
+
+        def annotate_frames() -> Iterator[_Frame]:
             frames = reader.iterate_stored_events()
-            for frame in itertools.chain([next(frames, STORED_SCHEMA.to_frame())], frames):
-                versions = annotate_events(frame, rules, last_rows, keeps_versions=True)
-                self.profiler.add_events(events := versions.filter(pl.col("superseded_time").is_null()))
-                self._add_features(versions)
-                if observe_events:
-                    observe_events(events)
-                if survey and is_surveying:
-                    survey.observe_events(frame)
+            for stored in itertools.chain([next(frames, STORED_SCHEMA.to_frame())], frames):
+                versions = annotate_events(stored, rules, last_rows, keeps_versions=True)
+                yield _Frame(stored, versions, versions.filter(pl.col("superseded_time").is_null()))
+
+        consumers: list[Callable[[_Frame], None]] = [
+            lambda frame: self.profiler.add_events(frame.events),
+            lambda frame: self._add_features(frame.versions),
+        ]
+        if observe_events:
+            consumers.append(lambda frame: observe_events(frame.events))
+        if survey and is_surveying:
+            consumers.append(lambda frame: survey.observe_events(frame.stored))
+        with translate_errors(reader.directory):
+            consume_items(annotate_frames(), consumers)
             profile = self.profiler.build_profile()
             rule_findings = [
                 *(inspect_missing_rules(profile, reader, survey) if survey else ()),

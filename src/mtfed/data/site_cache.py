@@ -14,7 +14,7 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.assembly import assemble_site_dataset, read_site_rows
+from mtfed.data.assembly import INSPECTED_EVENT_COUNT, assemble_site_dataset, read_site_rows
 from mtfed.data.event_pass import EventPass
 from mtfed.data.features.arrays import SiteDataset
 from mtfed.data.features.cache import CacheFile, open_cache, write_cache
@@ -29,12 +29,14 @@ from mtfed.data.site_source import SiteSource
 from mtfed.data.store.batches import list_batch_numbers
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.base import Count, Digest, Struct, decode, encode, hash_bytes
+from mtfed.protocol.endpoint import RELEASE
 from mtfed.protocol.errors import DataMismatchError
 
 INCREMENTAL_EVENT_COUNT = 2_000_000
 """A site with fewer events is rebuilt, in a few seconds."""
 _REBUILD_FRACTION = 0.5
 """The cache is rebuilt once the events that were read again are this fraction of all, to free their space."""
+_PREVIEW_FACTOR = 10
 _RECORD_NAME = "record"
 
 
@@ -56,7 +58,7 @@ class _PreviousLoad:
     tables: Mapping[str, pl.DataFrame]
 
 
-def build_site_dataset(source: SiteSource, cache_directory: Path | None) -> SiteDataset:
+def build_site_dataset(source: SiteSource, cache_directory: Path | None, *, is_preview: bool) -> SiteDataset:
     """Read `source`, and store the result in `cache_directory`, which the caller has locked."""
     reader = _open_reader(source, cache_directory)
     if cache_directory is None or reader.count_events() < INCREMENTAL_EVENT_COUNT:
@@ -72,6 +74,9 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None) -> Site
             cache_directory, source.compute_key(reader.stored_rules), dataset, schema_key=source.schema_key
         )
         return cache.read_dataset() if (cache := open_cache(cache_directory)) else dataset
+    with contextlib.suppress(DataMismatchError):  # A sample may be unusual, so only all events refuse a site.
+        if is_preview and reader.count_events() > _PREVIEW_FACTOR * INSPECTED_EVENT_COUNT:
+            return _preview_site(source, reader)
     previous = _read_previous_load(source, reader, cache_directory)
     index = SubjectIndex.read_files(
         source.directory,
@@ -94,6 +99,22 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None) -> Site
         tables = _collect_tables(index, row_hashes, event_pass)
         _store_load(source, reader, dataset, files, record, tables, cache_directory)
     return dataset
+
+
+def _preview_site(source: SiteSource, reader: MedsReader) -> SiteDataset:
+    """Return all rows, but inspect only the events of a sample of the subjects, and store nothing."""
+    index = SubjectIndex.read_files(source.directory, reader.event_files, hashes_content=False)
+    selection = index.select_subjects(index.list_first_subjects(INSPECTED_EVENT_COUNT))
+    reader, survey = reader.copy(selection), None
+    if not source.policy.isolates_subjects:
+        rules, survey = complete_rules(reader)
+        reader.replace_rules(rules)
+    rows = read_site_rows(reader, source.task_types)
+    with EventFiles.create_temporary(reader.temporary_directory) as files:
+        event_pass = EventPass(
+            reader, rows.rows.select_subjects(selection.subject_ids), source.features, files
+        )
+        return assemble_site_dataset(reader, rows, event_pass, survey)
 
 
 def _open_reader(source: SiteSource, cache_directory: Path | None) -> MedsReader:
@@ -194,11 +215,11 @@ def _spares_cached_events(proposals: Sequence[Proposal], record: _Record) -> boo
 
 
 def _compute_reading_key(reader: MedsReader) -> Digest:
-    """Hash what else than the rules and the schema decides a reading, and the version of Polars's hashes."""
+    """Hash what else than the rules and the schema decides a reading, and what defines the stored tables."""
     directory, policy = reader.directory, reader.policy
     tasks = layout.list_excluded_tasks(directory, policy)
     tasks += layout.list_tasks(directory, policy) if policy.isolates_subjects else []
-    parts = [pl.__version__, reader.mapping.list_records(), reader.modifier_columns]
+    parts = [RELEASE, pl.__version__, reader.mapping.list_records(), reader.modifier_columns]
     return hash_bytes(encode([*parts, list(map(ascii, tasks))]))
 
 

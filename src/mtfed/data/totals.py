@@ -32,7 +32,9 @@ class Totals:
         return is_due
 
     def merge_tables(self) -> pl.DataFrame:
-        self.replace_tables(pl.concat(self._tables, how="diagonal").group_by(self._key).agg(_STATISTICS))
+        self.replace_tables(
+            pl.concat(self._tables, how="diagonal_relaxed").group_by(self._key).agg(_STATISTICS)
+        )
         return self._tables[0]
 
     def replace_tables(self, table: pl.DataFrame) -> None:

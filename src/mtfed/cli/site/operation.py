@@ -51,6 +51,7 @@ def enroll_site(
                         permitted_encoder=permit_encoder,
                     ),
                     network=NetworkSettings(proxy=proxy, ca_certificate=ca_certificate),
+                    is_preview=True,
                 )
             )
     except StorageError:

@@ -4,7 +4,6 @@ Each frame is sorted and appended to files, so memory does not grow with the eve
 """
 
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 import polars as pl
@@ -14,6 +13,7 @@ from mtfed.data.features import BIRTH_CODE
 from mtfed.data.features.channels import STATIC_TIME, EventArrays, compute_checkpoints
 from mtfed.data.features.event_files import EventFiles
 from mtfed.data.features.event_table import EventTable
+from mtfed.data.grouping import mark_changes, rank_subjects
 from mtfed.protocol.definition import FeatureSpec
 
 _CODE_BIT_COUNT = 16
@@ -70,8 +70,8 @@ class EventTableBuilder:
         times: NDArray[np.int64],
         values: NDArray[np.float32],
     ) -> None:
-        files, is_subject_start = self._files, _mark_changes(subject_ids)
-        is_series_start = is_subject_start | _mark_changes(code_indexes)
+        files, is_subject_start = self._files, mark_changes(subject_ids)
+        is_series_start = is_subject_start | mark_changes(code_indexes)
         standardized_values = (values - self._means[code_indexes]) / self._stds[code_indexes]
         event_offset, event_starts = files.count_items("times"), np.flatnonzero(is_series_start)
         series_offsets = files.count_items("code_indexes") + np.append(
@@ -100,8 +100,7 @@ def _sort_events(
     Sorting by value too makes the result independent of the row order. One integer holds the subject, the
     code and the index, because sorting those is ten times faster than sorting by several keys.
     """
-    is_run_start, index_bit_count = _mark_changes(subject_ids), len(times).bit_length()
-    ranks = np.unique(subject_ids[is_run_start], return_inverse=True)[1][is_run_start.cumsum() - 1]
+    ranks, index_bit_count = rank_subjects(subject_ids), len(times).bit_length()
     keys = np.sort((ranks << _CODE_BIT_COUNT | code_indexes) << index_bit_count | np.arange(len(times)))
     order: NDArray[np.int64] = keys & ((1 << index_bit_count) - 1)
     series, times = keys >> index_bit_count, times[order]
@@ -111,12 +110,5 @@ def _sort_events(
     indexes = np.flatnonzero(np.isin(series, series[1:][is_unordered]))
     sorted_indexes = indexes[np.lexsort((values[order[indexes]], times[indexes], series[indexes]))]
     order[indexes], times[indexes] = order[sorted_indexes], times[sorted_indexes]
-    is_new_value = _mark_changes(np.where(np.isnan(values), np.nan, values + 0)[order].view(np.int32))
-    return np.compress(_mark_changes(series) | _mark_changes(times) | is_new_value, order)
-
-
-def _mark_changes(items: NDArray[Any]) -> NDArray[np.bool_]:
-    """Mark the first item, and each item that differs from its predecessor."""
-    is_change = np.ones(len(items), np.bool_)
-    is_change[1:] = items[1:] != items[:-1]
-    return is_change
+    is_new_value = mark_changes(np.where(np.isnan(values), np.nan, values + 0)[order].view(np.int32))
+    return np.compress(mark_changes(series) | mark_changes(times) | is_new_value, order)

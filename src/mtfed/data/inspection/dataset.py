@@ -156,7 +156,7 @@ def _inspect_times(profile: Profile) -> Iterator[Finding]:
             yield Finding(f"{message}, {consequence}", "implausible_time")
         elif count := counts["ignored_count"]:
             message = f"code {code!r} has an event without a time in {count} {subjects}, but is not static"
-            has_times = profile.codes.filter(code_index=counts["code_index"])["minimum_time"].count
+            has_times = profile.codes.filter(code_index=counts["code_index"])["timed_count"].sum
             if (
                 spec.is_static is False
                 and count >= COHORT_SUBJECT_COUNT

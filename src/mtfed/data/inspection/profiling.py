@@ -4,9 +4,11 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+import numpy as np
 import polars as pl
 
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.grouping import count_subjects
 from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.event_times import NO_TIME, PLACEHOLDER
@@ -45,7 +47,7 @@ class Profile:
     readings: pl.DataFrame
     """By `local_code`, `code_index` and `ignored_modifier`, how many events are read in an uncertain way."""
     codes: pl.DataFrame
-    """Each `code_index` that has an event, and the `minimum_time` of those."""
+    """Each `code_index` that has an event, and the `timed_count` of those."""
     static_events: pl.DataFrame
     """The events without a time or at the birth, except those that the user states as static."""
     unmatched_event_counts: Counter[str]
@@ -104,22 +106,28 @@ class EventProfiler:
 
     def add_events(self, events: pl.DataFrame) -> None:
         """Record a result of `annotate_events`. There must be at least one, which may be empty."""
-        rows, time = events.lazy(), pl.col("valid_time")
+        time = pl.col("valid_time")
         # A value outside of the schema's range is no feature, but it is evidence of another unit.
         value = pl.coalesce(_VALUE, "rejected_value")
         is_sentinel = value.is_in(SENTINELS) & ((value - self._mean).abs() > self._std)
-        matched = (
-            rows.drop_nulls("code_index")
-            .with_columns(
-                value,
-                valid_time=pl.when(~self._is_birth & _DEFECT.ne_missing(PLACEHOLDER)).then(_TIME),
-                valid_value=pl.when(self._mean.is_not_null() & value.is_finite() & ~is_sentinel).then(value),
-            )
-            .collect()
-            .lazy()
+        frame = events.drop_nulls("code_index") if events["code_index"].has_nulls() else events
+        frame = frame.with_columns(
+            value,
+            valid_time=pl.when(~self._is_birth & _DEFECT.ne_missing(PLACEHOLDER)).then(_TIME),
+            valid_value=pl.when(self._mean.is_not_null() & value.is_finite() & ~is_sentinel).then(value),
         )
-        unmatched = rows.filter(pl.col("code_index").is_null())
-        results = matched.filter(_DEFECT.ne_missing(NO_RESULT))
+        matched, unmatched = frame.lazy(), events.lazy().filter(pl.col("code_index").is_null())
+        keys, is_result = _count_keys(frame), _DEFECT.ne_missing(NO_RESULT)
+        counts = count_subjects(
+            frame["code_index"].to_numpy(),
+            frame["subject_id"].to_numpy(),
+            {"subject_count": frame.select(is_result).to_series().to_numpy()},
+        )
+        self._times.add_table(counts.select("subject_count", code_index=pl.col("key").cast(pl.UInt16)))
+        self._readings.add_table(
+            keys.filter(pl.col("event_count") > 0).drop("key_index", "unit", "timed_count")
+        )
+        self._codes.add_table(keys.select("code_index", "timed_count"))
         queries = [
             (
                 self._unmatched,
@@ -138,20 +146,11 @@ class EventProfiler:
                 .group_by("subject_id")
                 .agg(static_count=time.null_count(), timed_count=time.count(), minimum_time=time.min()),
             ),
-            (
-                self._times,
-                results.select("code_index", "subject_id")
-                .unique()
-                .group_by("code_index")
-                .len("subject_count"),
-            ),
-            (self._times, _count_defects(results)),
-            (self._readings, _count_readings(matched)),
-            (self._codes, matched.group_by("code_index").agg(minimum_time=time.min())),
+            (self._times, _count_defects(matched.filter(is_result))),
         ]
         for totals, query in queries:
             totals.add_table(query.collect())
-        if self._series.add_table(self._summarize_series(matched.filter(self._mean.is_not_null())).collect()):
+        if self._series.add_table(self._summarize_series(matched, keys).collect()):
             self._sample_series()
         is_static = (
             (_TIME.is_null() | pl.col("is_at_birth")) & _DEFECT.is_null() & ~self._is_birth & ~_IS_STATED
@@ -160,10 +159,13 @@ class EventProfiler:
             matched.filter(is_static).group_by("code_index", "subject_id").agg(_VALUE.max()).collect()
         )
 
-    def _summarize_series(self, events: pl.LazyFrame) -> pl.LazyFrame:
-        if self._hash_limits.height:
-            limited = events.join(self._hash_limits.lazy(), on=_SAMPLE_KEY, how="left", nulls_equal=True)
-            events = limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)
+    def _summarize_series(self, events: pl.LazyFrame, keys: pl.DataFrame) -> pl.LazyFrame:
+        keys = keys.filter(self._mean.is_not_null()).join(
+            self._hash_limits, _SAMPLE_KEY, "left", nulls_equal=True
+        )
+        limits = keys.select("key_index", pl.col("hash_limit").fill_null(2**64 - 1))
+        limit = pl.col("key_index").replace_strict(*limits, default=0, return_dtype=pl.UInt64)
+        events = events.filter(limit >= _SUBJECT_HASH, self._mean.is_not_null())
         value, time = pl.col("valid_value").cast(pl.Float64), pl.col("valid_time")
         return events.group_by(*_SAMPLE_KEY, "subject_id").agg(
             value_count=value.count(),
@@ -231,22 +233,25 @@ def _count_defects(events: pl.LazyFrame) -> pl.LazyFrame:
     )
 
 
-def _count_readings(events: pl.LazyFrame) -> pl.LazyFrame:
-    """All events of one `key_index` have the same `_READING_KEY`."""
+def _count_keys(events: pl.DataFrame) -> pl.DataFrame:
+    """Count the events of each `key_index`, all of which have the same `_READING_KEY` and unit."""
     is_used = _DEFECT.is_null()
-    counts = (
-        events.filter(is_used | (_DEFECT == NO_RESULT))
-        .group_by("key_index")
-        .agg(
-            pl.first(*_READING_KEY),
-            event_count=pl.len(),
-            empty_count=_DEFECT.count(),
-            static_count=(_TIME.is_null() & is_used).sum(),
-            midnight_count=pl.sum("is_assumed"),
-            date_count=pl.sum("is_date"),
-            delayed_count=pl.sum("is_delayed"),
-            rejected_count=pl.count("rejected_value"),
-            value_count=pl.count("valid_value"),
-        )
+    is_counted = is_used | _DEFECT.eq_missing(NO_RESULT)
+    conditions = events.select(
+        event_count=is_counted,
+        empty_count=_DEFECT.eq_missing(NO_RESULT),
+        static_count=_TIME.is_null() & is_used,
+        midnight_count=is_counted & pl.col("is_assumed"),
+        date_count=is_counted & pl.col("is_date"),
+        delayed_count=is_counted & pl.col("is_delayed"),
+        rejected_count=is_counted & pl.col("rejected_value").is_not_null(),
+        value_count=is_counted & pl.col("valid_value").is_not_null(),
+        timed_count=pl.col("valid_time").is_not_null(),
     )
-    return counts.drop("key_index")
+    key_indexes = events["key_index"].to_numpy()
+    rows = np.full(key_indexes.max(initial=0) + 1, -1)
+    rows[key_indexes] = np.arange(len(key_indexes))
+    return events.select("key_index", "unit", *_READING_KEY)[rows[rows >= 0]].with_columns(
+        pl.Series(column.name, np.bincount(key_indexes[column.to_numpy()], minlength=len(rows))[rows >= 0])
+        for column in conditions
+    )

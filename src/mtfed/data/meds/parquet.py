@@ -32,6 +32,8 @@ _PARTITION_TYPES = {
     **dict.fromkeys(["numeric_value", "float_value"], pa.float64()),
     "boolean_value": pa.bool_(),
 }
+_DICTIONARY_COLUMNS = ("code", "unit", "time_kind", "known_time_kind", "status", "modifier")
+"""They repeat few texts, so only their dictionaries are decoded and validated."""
 _TRAILER_SIZE = 8
 """A Parquet file ends with its footer, the footer's size in 4 bytes, and `PAR1`."""
 
@@ -81,6 +83,10 @@ def _has_corrupt_footer(file: BinaryIO) -> bool:
 def _has_instants(metadata: parquet.FileMetaData) -> bool:
     """Tell Spark and Hive, whose INT96 is in UTC, from Impala and Trino, whose INT96 is a local time."""
     return any(key.startswith((b"org.apache.spark.", b"writer.time.zone")) for key in metadata.metadata or {})
+
+
+def _is_text(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_string(data_type) or pa.types.is_large_string(data_type))
 
 
 def _find_footer_offset(file: BinaryIO) -> int:
@@ -165,14 +171,21 @@ class ParquetReader:
         if self.delta:
             yield from self.delta.iterate_batches(columns)
             return
-        with self._open_file() as file:
+        repetitive = [
+            name for name in columns if name in _DICTIONARY_COLUMNS and _is_text(self.column_types[name])
+        ]
+        with self._open_file(repetitive) as file:
             yield from file.iter_batches(BATCH_ROW_COUNT, columns=columns, use_threads=False)
 
     @contextlib.contextmanager
-    def _open_file(self) -> Iterator[parquet.ParquetFile]:
+    def _open_file(self, dictionary_columns: Sequence[str] = ()) -> Iterator[parquet.ParquetFile]:
         with translate_errors(self.path), self.path.open("rb") as file:
             parquet_file = parquet.ParquetFile(
-                file, pre_buffer=False, coerce_int96_timestamp_unit="us", page_checksum_verification=True
+                file,
+                read_dictionary=dictionary_columns,
+                pre_buffer=False,
+                coerce_int96_timestamp_unit="us",
+                page_checksum_verification=True,
             )
             if _has_corrupt_footer(file):
                 raise DataError(f"cannot read {self.path}: its footer does not match its checksum")
@@ -187,6 +200,9 @@ class ParquetReader:
     def _convert_column(self, name: str, column: pa.Array) -> pl.Series:
         if pa.types.is_timestamp(column.type):
             column = column.cast(pa.timestamp(column.type.unit))
+        if pa.types.is_dictionary(column.type) and _is_text(self.column_types[name]):
+            texts = pl.Series(name, column.dictionary, pl.String).to_frame()
+            return texts.select(pl.first().gather(pl.lit(pl.Series(column.indices)))).to_series()
         series = pl.Series(name, column)
         if name != "subject_id":
             return series

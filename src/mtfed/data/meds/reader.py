@@ -27,6 +27,7 @@ from mtfed.data.meds.events import (
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
 from mtfed.data.meds.subject_index import Selection
+from mtfed.data.pipeline import iterate_ahead
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules import calendar
 from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
@@ -146,7 +147,7 @@ class MedsReader:
         )
         frames = group_subjects(files, batches, self.temporary_directory)
         total = selection.event_count if selection else self.count_events()
-        return track_progress("Reading events", frames, total, count_items=len)
+        return track_progress("Reading events", iterate_ahead(frames), total, count_items=len)
 
     def remove_placeholder_rows(self, rows: pl.DataFrame, description: str) -> pl.DataFrame:
         """Remove the `rows` whose prediction time is unknown, and record a warning."""

@@ -7,6 +7,7 @@ from datetime import date, datetime, timedelta
 import polars as pl
 from msgspec.structs import replace
 
+from mtfed.data.grouping import count_pairs, count_subjects
 from mtfed.data.rules import calendar, times
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.normalization import STORED_SCHEMA, remove_excluded_rows
@@ -70,22 +71,41 @@ class Survey:
             _TIME
         )
         is_real = ~is_placeholder & ~pl.col("is_at_birth")
-        joined = events.remove(pl.col("is_birth")).join(subjects, "subject_id", "left")
-        rows = joined.with_columns(is_at_birth=times.is_at_birth(joined)).lazy()
-        rows = rows.with_columns(real_time=pl.when(is_real).then(_TIME))
-        timed = rows.drop_nulls("real_time")
-        instants = timed.remove(times.IS_PERIOD | pl.col("time_kind").eq_missing(EXACT))
-        last_events = (
-            instants.filter(_TIME.max() == _TIME).group_by("code", "time").agg(event_count=pl.count("day"))
+        rows = events.remove(pl.col("is_birth")).join(subjects, "subject_id", "left")
+        rows = rows.with_columns(is_at_birth=times.is_at_birth(rows))
+        self._observe_times(rows.with_columns(real_time=pl.when(is_real).then(_TIME)), codes)
+
+    def _observe_times(self, rows: pl.DataFrame, codes: pl.Series) -> None:
+        """Count by the integers of the categorical `codes`."""
+        key, real_time = pl.col("code").to_physical(), pl.col("real_time")
+        is_instant = real_time.is_not_null() & ~times.IS_PERIOD & pl.col("time_kind").ne_missing(EXACT)
+        columns = rows.lazy().select(
+            "subject_id",
+            key=key,
+            untimed_count=_TIME.is_null(),
+            timed_count=real_time.is_not_null(),
+            late_count=(real_time > pl.col("first_time") + _REGISTRATION_DURATION).fill_null(False),
+            has_slot=is_instant & ~calendar.is_origin(pl.col("day")).fill_null(False),
+            slot=_select_slot().fill_null(-1),
+            year=times.START_TIME.dt.year().fill_null(0),
         )
-        queries = (
-            _count_missing_times(rows),
-            _count_clock_times(instants),
-            last_events,
-            *_count_old_times(timed),
+        subject_ids, keys, is_untimed, is_timed, is_late, has_slot, slots, years = (
+            column.to_numpy() for column in columns.collect()
         )
-        all_totals = (self._codes, self._slots, self._last_midnights, self._years, self._old_times)
-        for totals, table in zip(all_totals, pl.collect_all(queries), strict=True):
+        conditions = {"untimed_count": is_untimed, "timed_count": is_timed, "late_count": is_late}
+        slot_counts = count_pairs(keys[has_slot], slots[has_slot], ["key", "slot", "event_count"])
+        last_events = rows.filter(is_instant, pl.when(is_instant).then(_TIME).max() == _TIME)
+        names = pl.DataFrame({"key": codes.to_physical().cast(pl.Int64), "code": codes.cast(pl.String)})
+        for totals, table in (
+            (self._codes, count_subjects(keys, subject_ids, conditions)),
+            (self._slots, slot_counts.with_columns(pl.col("slot").replace(-1, None))),
+            (self._years, count_pairs(keys[is_timed], years[is_timed], ["key", "year", "event_count"])),
+        ):
+            totals.add_table(names.join(table, "key").drop("key"))
+        for totals, table in (
+            (self._last_midnights, last_events.group_by("code", "time").agg(event_count=pl.count("day"))),
+            (self._old_times, _count_old_times(rows.lazy().drop_nulls("real_time")).collect()),
+        ):
             totals.add_table(table.cast({"code": pl.String}))
 
     def _observe_subjects(self, events: pl.DataFrame, subjects: pl.DataFrame) -> None:
@@ -254,34 +274,19 @@ class Survey:
         return dict(outliers.select("code", "time").iter_rows())
 
 
-def _count_missing_times(events: pl.LazyFrame) -> pl.LazyFrame:
-    is_late = pl.col("real_time") > pl.col("first_time") + _REGISTRATION_DURATION
-    flags = events.select(
-        "code",
-        "subject_id",
-        untimed_count=_TIME.is_null(),
-        timed_count=pl.col("real_time").is_not_null(),
-        late_count=is_late.fill_null(False),
-    )
-    return flags.group_by("code", "subject_id").max().drop("subject_id").group_by("code").sum()
-
-
-def _count_clock_times(events: pl.LazyFrame) -> pl.LazyFrame:
+def _select_slot() -> pl.Expr:
     """Slot 0 is 00:00, and a null slot is any time between the half hours."""
     clock = _TIME.dt.epoch("us") + 10**6 * pl.col("utc_offset_seconds").fill_null(0).cast(pl.Int64)
     slot = pl.when(clock % _MICROSECONDS_PER_SLOT == 0).then(clock // _MICROSECONDS_PER_SLOT % 48)
-    counts = events.group_by("code", "day", slot=slot).len("event_count")
-    return counts.remove(calendar.is_origin(pl.col("day"))).select(
-        "code", "event_count", slot=pl.when(pl.col("day").is_null()).then("slot").otherwise(0)
-    )
+    return pl.when(pl.col("day").is_null()).then(slot).otherwise(0)
 
 
-def _count_old_times(events: pl.LazyFrame) -> tuple[pl.LazyFrame, pl.LazyFrame]:
-    """Count the events by year, and each year's most common time that is long before its subject's last."""
-    events = events.select("code", "subject_id", "last_time", time=times.START_TIME)
-    events = events.with_columns(year=_TIME.dt.year())
-    return events.group_by("code", "year").len("event_count"), (
-        events.filter(pl.col("last_time") - timedelta(365 * _OUTLIER_YEAR_COUNT) > _TIME)
+def _count_old_times(events: pl.LazyFrame) -> pl.LazyFrame:
+    """Count each year's most common time that is long before its subject's last."""
+    return (
+        events.select("code", "subject_id", "last_time", time=times.START_TIME)
+        .filter(pl.col("last_time") - timedelta(365 * _OUTLIER_YEAR_COUNT) > _TIME)
+        .with_columns(year=_TIME.dt.year())
         .group_by("code", "year", "time")
         .agg(event_count=pl.len(), subject_count=pl.n_unique("subject_id"))
         .sort("event_count", "time")

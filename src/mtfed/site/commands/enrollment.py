@@ -56,12 +56,13 @@ async def enroll_site(
     policy: Policy | None = None,
     network: NetworkSettings | None = None,
     resources: ResourceSettings | None = None,
+    is_preview: bool = False,
 ) -> PermittedData:
     """Register a new key and fill the feature cache. It can be repeated.
 
     With a new invitation for an enrolled site, it rotates the key. An existing site.toml keeps each
     setting that is at its default here, and a lost one its policy. The label counts leave when the site
-    first runs.
+    first runs. With `is_preview`, a large site only checks a sample of its events, and fills no cache.
     """
     state = SiteState(state_directory)
     if not state_directory.exists():
@@ -80,6 +81,7 @@ async def enroll_site(
         configuration,
         definition,
         federation.tasks,
+        is_preview=is_preview,
     )
 
 

@@ -103,6 +103,7 @@ def load_permitted_data(
     tasks: Mapping[str, TaskSettings],
     *,
     ledger_file: LedgerFile | None = None,
+    is_preview: bool = False,
 ) -> PermittedData:
     """Load the features through the state directory's cache. Labels of other tasks are never read.
 
@@ -120,6 +121,7 @@ def load_permitted_data(
         policy=create_read_policy(configuration.policy),
         cache_directory=state.cache_directory,
         rules_path=state.rules_path,
+        is_preview=is_preview,
     )
     ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
     ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)

@@ -1,0 +1,36 @@
+"""Overlapping the stages of a pass over frames. With one thread for Polars, they run in turn."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import polars as pl
+
+from mtfed.protocol.base import T
+
+
+def iterate_ahead(frames: Iterator[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    """Read the next frame while the caller works on this one."""
+    if pl.thread_pool_size() == 1:
+        yield from frames
+        return
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(next, frames, None)
+        while (frame := future.result()) is not None:
+            future = executor.submit(next, frames, None)
+            yield frame
+
+
+def consume_items(items: Iterable[T], consumers: Sequence[Callable[[T], object]]) -> None:
+    """Pass each item to all `consumers` while the next is produced. Each gets them in order."""
+    with ThreadPoolExecutor(min(len(consumers), pl.thread_pool_size())) as executor:
+        futures: list[Future[object]] = []
+        for item in items:
+            for future in futures:
+                future.result()
+            if pl.thread_pool_size() > 1:
+                futures = [executor.submit(consume, item) for consume in consumers]
+            else:
+                for consume in consumers:
+                    consume(item)
+        for future in futures:
+            future.result()
