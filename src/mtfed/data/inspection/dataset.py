@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 
 from mtfed.data.inspection.codes import inspect_codes
@@ -11,7 +12,6 @@ from mtfed.data.inspection.profiling import DEFECT_FRACTION_LIMIT, Profile
 from mtfed.data.inspection.static_outcomes import inspect_static_events
 from mtfed.data.inspection.values import inspect_values
 from mtfed.data.meds.directory import MAPPING_FILE
-from mtfed.data.meds.parquet import BATCH_ROW_COUNT
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.calendar import EPOCH_YEARS, is_midnight
 from mtfed.data.rules.records import RULES_FILE
@@ -98,27 +98,29 @@ def _inspect_subjects(profile: Profile) -> Iterator[Finding]:
 
 def _inspect_rows(profile: Profile) -> Iterator[Finding]:
     """Find the rows whose subjects' events all follow the prediction time, or have other codes."""
-    prediction_time = pl.col("prediction_time")
-    is_early = prediction_time < pl.col("minimum_time")
+    runs = profile.rows["subject_id"].rle().struct.unnest().rename({"value": "subject_id"})
+    subjects = runs.join(profile.subjects, "subject_id", "left", maintain_order="left")
+    times, row_counts = profile.rows["prediction_time"].to_numpy(), subjects["len"].cast(pl.Int64).to_numpy()
+
+    def count_rows(compare: np.ufunc, column: str) -> pl.Series:
+        """Count each subject's rows whose prediction time compares so with its time in `column`."""
+        is_counted = compare(times, np.repeat(subjects[column].to_numpy(), row_counts))
+        return pl.Series(np.add.reduceat(is_counted, row_counts.cumsum() - row_counts, dtype=np.int64))
+
     # A subject who was admitted and never tested has no event of the schema at any time.
-    is_untested = (pl.col("minimum_unmatched_time") <= prediction_time).fill_null(False)
-    is_empty = is_early.fill_null(~is_untested) & (pl.col("static_count").fill_null(0) == 0)
-    subjects = profile.subjects.sort("subject_id")
-    counts = pl.concat(
-        rows.join(
-            subjects.filter(pl.col("subject_id").is_between(*rows["subject_id"][[0, -1]])),
-            "subject_id",
-            "left",
-        ).select(
-            early=is_early.sum(),
-            empty=is_empty.sum(),
-            untested=(is_untested & (pl.col("static_count") + pl.col("timed_count") == 0)).sum(),
-        )
-        for rows in profile.rows.iter_slices(BATCH_ROW_COUNT)
+    early, untested, static_count = pl.col("early"), pl.col("untested"), pl.col("static_count")
+    counts = subjects.with_columns(
+        early=count_rows(np.less, "minimum_time"),
+        untested=count_rows(np.greater_equal, "minimum_unmatched_time"),
+    ).select(
+        early,
+        empty=pl.when(pl.col("minimum_time").is_null()).then(pl.col("len") - untested).otherwise(early)
+        * (static_count.fill_null(0) == 0),
+        untested=untested * (static_count + pl.col("timed_count") == 0),
     )
     early_count, empty_count, untested_count = counts.sum().row(0)
     row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
-    if profile.rows.select(is_midnight(prediction_time).all()).item():
+    if profile.rows.select(is_midnight(pl.col("prediction_time")).all()).item():
         advice += (
             ". An event that has only a date is unknown until that day ends; to use the events of a label's "
             "own date, import the labels with --prediction-date end"

@@ -36,7 +36,7 @@ def sort_rows(rows: pl.DataFrame) -> pl.DataFrame:
     runs = rows["subject_id"].rle().struct.unnest().cast({"len": pl.Int64})
     if not runs["value"].is_sorted():
         runs = runs.with_columns(start=pl.col("len").cum_sum() - pl.col("len")).sort("value", "start")
-        rows = rows[expand_ranges(runs["start"].to_numpy(), runs["len"].to_numpy())]
+        rows = rows.rechunk()[expand_ranges(runs["start"].to_numpy(), runs["len"].to_numpy())]
     is_ordered = (pl.col("subject_id") != pl.col("subject_id").shift()) | (_TIME.shift() < _TIME)
     return rows.rechunk() if rows.select(is_ordered.all()).item() else rows.sort(ROW_IDENTITY)
 

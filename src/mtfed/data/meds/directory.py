@@ -47,21 +47,20 @@ def list_parquet_files(directory: Path) -> list[Path]:
 
     A Delta Lake table, or a partition of one, has one path, which ends with `DELTA_LOG_DIRECTORY`.
     """
-    paths: list[Path] = []
+    paths: list[tuple[tuple[str, ...], Path]] = []
     for parent, directory_names, file_names in os.walk(
         directory, onerror=_raise_if_present, followlinks=True
     ):
-        if find_delta_table(Path(parent)):
-            paths.append(Path(parent, DELTA_LOG_DIRECTORY))
+        if find_delta_table(parent_path := Path(parent)):
+            names = [DELTA_LOG_DIRECTORY]
             directory_names.clear()
-            continue
-        directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
-        paths += [
-            Path(parent, name)
-            for name in file_names
-            if name.lower().endswith(".parquet") and not _is_hidden(name)
-        ]
-    return sorted(paths)
+        else:
+            names = [
+                name for name in file_names if name.lower().endswith(".parquet") and not _is_hidden(name)
+            ]
+            directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
+        paths += [((*parent_path.parts, name), parent_path / name) for name in names]
+    return [path for _, path in sorted(paths)]  # Comparing paths is ten times slower than comparing tuples.
 
 
 def _is_hidden(name: str) -> bool:

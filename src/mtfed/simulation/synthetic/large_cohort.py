@@ -55,6 +55,8 @@ _FIRST_ADMISSION = np.datetime64("2022-01-01", "m")
 _ADMISSION_PERIOD_MINUTES = 3 * 365 * 24 * 60
 _REFERENCE_STAY_COUNT, _MAXIMUM_TEST_STAY_COUNT = 20_000, 60_000
 _TUNING_PERIOD = 10
+_FILE_STAY_COUNT = 500
+"""An event file then has the size of an imported one, so that an append rewrites as little."""
 _SITE_ID_RANGE = 10**9
 
 
@@ -108,7 +110,9 @@ class LargeCohort:
         def write_shard(index: int) -> None:
             count = min(SHARD_STAY_COUNT, stay_count - index * SHARD_STAY_COUNT)
             shard = self.draw_shard(site_index, index, count, label_fractions)
-            write_events(directory, shard.events, shard_index=index)
+            file_index = (pl.col("subject_id") - _get_first_id(site_index)) // _FILE_STAY_COUNT
+            for (number,), events in shard.events.group_by(file_index):
+                write_events(directory, events, shard_index=number)
             for task, labels in shard.labels.items():
                 write_labels(directory, task, labels, is_binary=bool(_OUTCOMES[task][0]), shard_index=index)
 
