@@ -2,18 +2,22 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive
+from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.tasks.statistics import flatten_statistics
-from mtfed.updates.codes import UPDATE_SIZE
+from mtfed.updates.codes import UPDATE_SIZE, plan_code
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, TASKS, Federation
+from tests.model.training_setup import create_schema
 
 PARAMETER_COUNT = LARGE_DEFINITION.layout.parameter_count
 FIRST_RELEASE_CODEC = {
@@ -36,11 +40,24 @@ def measure_sizes(**settings):
     return aggregate.manifest.updates[0].receipt.size - extra_size, len(aggregate.step)
 
 
-@pytest.mark.parametrize("pace", ["fixed", "continuous"])
-def test_the_default_update_fills_its_size_at_any_pace(pace):
-    update_size, step_size = measure_sizes(pace=pace)
+def test_the_default_update_fills_its_size_at_the_fixed_pace():
+    update_size, step_size = measure_sizes(pace="fixed")
     assert update_size == pytest.approx(UPDATE_SIZE, rel=0.03)
     assert step_size < update_size
+
+
+@pytest.mark.parametrize(("encoder", "fraction"), [("40m", 0.4), ("small", 1)])
+def test_continuous_pace_sends_fewer_coefficients_only_of_a_model_that_is_hashed_anyway(encoder, fraction):
+    features = create_schema(32)
+    definition = replace(LARGE_DEFINITION, features=features, layout=Encoder(encoder, features).layout)
+    fixed_count, count = (
+        reduce_layout(definition.layout, code.subspace).parameter_count
+        for pace in ("fixed", "continuous")
+        for code in [
+            plan_code(definition, Settings(tasks=TASKS, pace=pace), (), round_number=1, site_count=9)
+        ]
+    )
+    assert 0.6 * fraction * fixed_count < count <= fraction * fixed_count
 
 
 @pytest.mark.parametrize("changes", [{}, {"uplink_bits": 2.0, "downlink_bits": 1.0}])

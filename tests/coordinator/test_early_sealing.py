@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.protocol.rounds import Member
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, Caller, Phase
-from mtfed.updates.assignments import compute_target_seconds
 from tests.coordinator.test_round_logic import create_machine, create_plan, create_receipts
 
 TICKS_PER_SECOND = 10
@@ -25,11 +24,12 @@ class Federation:
         site_tasks = {str(index): ("common", "rare")[: 1 + (index < 7)] for index in range(site_count)}
         plan = create_plan(site_tasks, encoder_quorum=site_count // 2, head_quorum=5, pace=pace)
         self.plan = replace(plan, settings=replace(plan.settings, round_seconds=600))
+        self.plan = replace(self.plan, target_seconds=400 / site_count if pace == "continuous" else None)
         self.table, self.slow_round_counts = LivenessTable(1), Counter()
         self.rates = {site: 1000 if int(site) >= first_slow_link else 100_000 for site in site_tasks}
         self.callers = {site: Caller(site_id=site, known_version=None, instance_id=1) for site in site_tasks}
 
-    def run_round(self, seconds=None, *, silent=(), crashed=(), disturbed_until=-math.inf):
+    def run_round(self, seconds=None, *, silent=(), crashed=(), late=(), disturbed_until=-math.inf):
         """Return the round's length and its missing sites. A site needs 1 s, unless it is in `seconds`."""
         self.plan = plan = replace(self.plan, round_number=self.plan.round_number + 1)
         opened_at, receipts = ROUND_INTERVAL * plan.round_number, {}
@@ -40,7 +40,8 @@ class Federation:
             now, disturbed_at = opened_at + age, opened_at + min(age, disturbed_until)
             context = RoundContext(now, plan.round_number, opened_at, 0, -99, -99, disturbed_at=disturbed_at)
             for site_id, duration in list(working.items()):
-                self._advance_site(site_id, tick, context)
+                if tick > 0 or site_id not in late:
+                    self._advance_site(site_id, tick, context)
                 if tick == 0 and site_id in crashed:
                     self.table.start_timeout(site_id, 1, now, is_disconnected=True)
                 if tick == 0 and site_id in (*silent, *crashed):
@@ -58,11 +59,11 @@ class Federation:
 
     def _advance_site(self, site_id, tick, context):
         caller, rate = self.callers[site_id], self.rates[site_id]
-        if tick <= 0:
+        if tick <= 1:
             self.table.record_request(caller, Phase.IDLE, context, uplink_kilobits_per_second=rate)
         elif tick % (HEARTBEAT_SECONDS * TICKS_PER_SECOND) == TICKS_PER_SECOND:
             self.table.record_request(caller, Phase.TRAINING, context)
-            self.table.set_heartbeat_end(site_id, 1, context.now + HEARTBEAT_SECONDS)
+            self.table.set_heartbeat_end(site_id, caller.instance_id, context.now + HEARTBEAT_SECONDS)
 
 
 def start_federation(site_count=100, **options):
@@ -102,7 +103,15 @@ def test_a_site_that_is_always_slow_delays_two_rounds_and_counts_as_missing_repe
 
 
 def test_a_large_federation_waits_for_an_unusually_slow_site_until_its_target_time():
-    assert start_federation().run_round({"50": 60}) == (compute_target_seconds(Federation(100).plan), {"50"})
+    assert start_federation().run_round({"50": 60}) == (4, {"50"})
+
+
+def test_a_large_federation_does_not_wait_for_a_site_that_restarts_as_the_round_opens():
+    federation = start_federation(first_slow_link=40)
+    seconds = dict.fromkeys(federation.plan.members, 4)
+    assert federation.run_round(seconds | {"50": 7}) == (7, set())
+    federation.callers["50"] = replace(federation.callers["50"], instance_id=2)
+    assert federation.run_round(seconds | {"50": 7}, late={"50"}) == (4.5, {"50"})
 
 
 @pytest.mark.parametrize("site_id", ["0", "50"], ids=["of a rare task", "with 20 times the subjects"])

@@ -33,7 +33,7 @@ def run_rounds(
     upload_seconds,
     round_count=2,
     training=NOISELESS,
-    first_round_delay=0,
+    seconds_per_row=0,
     **changes,
 ):
     """Return each round's result, and its rows by whether they have a gradient."""
@@ -50,8 +50,7 @@ def run_rounds(
 
     def count_rows(_, inputs):
         row_counts[torch.is_grad_enabled()] += len(inputs[0])
-        if not rounds and torch.is_grad_enabled():
-            time.sleep(first_round_delay / settings.training.step_count)
+        time.sleep(seconds_per_row * len(inputs[0]))
 
     trainer._trainer._encoder.module.register_forward_pre_hook(count_rows)
     for index in range(round_count):
@@ -64,16 +63,19 @@ def run_rounds(
 
 @pytest.mark.parametrize(
     "cause",
-    [{"upload_seconds": 600}, {"upload_seconds": 0.1, "first_round_delay": 4, "target_seconds": 1}],
+    [{"upload_seconds": 600}, {"upload_seconds": 0.1, "seconds_per_row": 0.0003, "target_seconds": 1}],
     ids=["slow link", "slow CPU"],
 )
 def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp_path):
-    (full, full_counts), (result, counts) = run_rounds(
-        tmp_path, pace="continuous", subject_count=3000, **cause
-    )
+    options = {"pace": "continuous", "subject_count": 3000, "round_count": 5}
+    full_rounds = run_rounds(tmp_path, upload_seconds=None, **options)
+    rounds = run_rounds(tmp_path, **options, **cause)
+    (full, full_counts), (result, counts) = full_rounds[1], rounds[1]
+    assert rounds[0][1][True] == counts[True]
     assert counts[True] < 0.45 * full_counts[True]
     assert counts[False] < 0.6 * full_counts[False]
-    assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.4
+    means = [np.mean([item.coefficients for item, _ in items[1:]], axis=0) for items in (rounds, full_rounds)]
+    assert np.corrcoef(*means)[0, 1] > 0.55
     for task, terms in result.tasks.items():
         assert terms["subject_count"] == full.tasks[task]["subject_count"]
         means = (item["head"]["norm_sum"] / item["subject_count"] for item in (terms, full.tasks[task]))
@@ -109,6 +111,7 @@ def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
 
     (full, full_mean), (result, mean) = map(train_rounds, [RowLimits(), RowLimits(batch_size=96)])
     assert np.linalg.norm(result.coefficients) != np.linalg.norm(full.coefficients)
+    assert mean @ full_mean / (full_mean @ full_mean) == pytest.approx(1, abs=0.25)
     assert np.corrcoef(mean, full_mean)[0, 1] > 0.65  # That of single deltas varies from 0.2 to 0.6.
     for task, terms in result.tasks.items():
         assert np.array_equal(terms["head"]["gradient"], full.tasks[task]["head"]["gradient"])
@@ -120,9 +123,9 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
     budget._seconds_per_row.extend([1 / 1024, 1.0])
     assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 5.5, 4, -1)] == [
         RowLimits(1, 128),
-        RowLimits(1, 96),
-        RowLimits(0.5625, 96),
-        RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 96),
+        RowLimits(1, 64),
+        RowLimits(0.625, 64),
+        RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 64),
     ]
 
 

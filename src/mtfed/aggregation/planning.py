@@ -47,6 +47,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import plan_code, select_downlink_bits
 from mtfed.updates.ranges import bound_range
 from mtfed.updates.segments import UpdateCodec
+from mtfed.updates.target_time import compute_target_seconds
 
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
@@ -196,6 +197,9 @@ def plan_round(
         directive=encode(directive),
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
+        target_seconds=compute_target_seconds(definition.layout, code, member_count=len(capped_counts))
+        if settings.pace == "continuous"
+        else None,
         noise_site_counts=count_noise_sites(
             capped_counts, policies, quorums.heads, ("all", "training", "budget")
         ),

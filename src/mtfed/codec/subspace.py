@@ -68,7 +68,9 @@ def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
     return row_count, tensor.size // row_count
 
 
-def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dict[str, tuple[int, int]]:
+def select_shapes(
+    layout: Layout, *, code_count: int, value_count: float, bucket_limit: float = math.inf
+) -> dict[str, tuple[int, int]]:
     """Return the shapes of a `Subspace` that has at most `value_count` coefficients, if possible.
 
     All axes are limited to one bucket count. The exception is the axis of the first matrix that reads the
@@ -100,6 +102,8 @@ def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dic
         limit = min(minimum_count + value_count / 2, 2 * value_count)
     counts = range(MINIMUM_BUCKET_COUNT, layout.parameter_count + MINIMUM_BUCKET_COUNT + 1, 32)
     bucket_count = counts[max(bisect.bisect(counts, limit, key=count_values) - 1, 0)]
+    if count_values(bucket_count) < layout.parameter_count:  # The limit hashes no model that fits whole.
+        bucket_count = int(min(bucket_count, bucket_limit))
     shapes = {matrix.name: limit_shape(matrix, bucket_count) for matrix in matrices}
     return tail_shapes | {
         matrix.name: shapes[matrix.name]

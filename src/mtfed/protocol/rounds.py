@@ -84,6 +84,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
     """The step's bits per coefficient."""
+    target_seconds: Positive | None = None
+    """See `Assignment`."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     budget_only_tasks: tuple[Name, ...] = ()

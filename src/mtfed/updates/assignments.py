@@ -12,11 +12,6 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import Assignment, Member, RoundPlan
 
-_TARGET_SECONDS = 8.0
-"""At 1 Mbps, the transfers of the "40m" encoder take 5 s of it."""
-_LARGE_MEMBER_COUNT = 100
-"""Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
-
 
 def get_member(plan: RoundPlan, site_id: str) -> Member:
     if site_id not in plan.members:
@@ -24,11 +19,6 @@ def get_member(plan: RoundPlan, site_id: str) -> Member:
             ErrorCode.NOT_MEMBER, f"site {site_id} is not a member of round {plan.round_number}"
         )
     return plan.members[site_id]
-
-
-def compute_target_seconds(plan: RoundPlan) -> float:
-    """Return the time in which a site should download, train and upload at continuous pace."""
-    return _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
 
 
 def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
@@ -72,7 +62,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         label_counts=member.label_counts | member.uncapped_counts,
         trains_only_inputs=plan.trains_only_inputs,
         clip_factor=plan.settings.aggregation.clip_factor,
-        target_seconds=compute_target_seconds(plan) if plan.settings.pace == "continuous" else None,
+        target_seconds=plan.target_seconds,
         masking=plan.masking,
         evaluated_version=plan.evaluation.version if plan.evaluation else None,
         directive=DEFAULT_LEARNER.direct_site(plan, directive),

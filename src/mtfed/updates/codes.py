@@ -1,5 +1,6 @@
-"""A round's additive code and the rate of its step. Every site sends the same size, at any pace."""
+"""A round's additive code and the rate of its step. Every site sends the same size."""
 
+import math
 from collections.abc import Sequence
 from typing import Literal
 
@@ -12,6 +13,8 @@ from mtfed.protocol.settings import Settings
 
 UPDATE_SIZE = 400_000
 """The bytes of an encoder's residues, which take 3.3 s at 1 Mbps. Ten times as many learn no faster."""
+CONTINUOUS_BUCKET_COUNT = 384
+"""The limit at continuous pace. "40m" then sends a quarter of `UPDATE_SIZE`. See journal/fast-round.md."""
 STEP_BITS = 4.0
 """The step's bits per coefficient."""
 
@@ -28,11 +31,15 @@ def plan_code(
     layout, uplink_bits = definition.layout, settings.codec.uplink_bits
     size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
     has_size_for_16_bits = 2 * layout.parameter_count <= size
+    is_limited = settings.pace == "continuous" and not uplink_bits
+    shapes = select_shapes(
+        layout,
+        code_count=len(definition.features),
+        value_count=size,
+        bucket_limit=CONTINUOUS_BUCKET_COUNT if is_limited else math.inf,
+    )
     return UplinkCode(
-        subspace=Subspace(
-            seed=derive_sign_seed(definition.seed, round_number, "uplink"),
-            shapes=select_shapes(layout, code_count=len(definition.features), value_count=size),
-        ),
+        subspace=Subspace(seed=derive_sign_seed(definition.seed, round_number, "uplink"), shapes=shapes),
         bits=select_sum_bits(site_count) if measured_rms and not has_size_for_16_bits else 16,
         expected_rms=tuple(measured_rms) or (1.0,) * len(layout.tensors),
         is_bounded=not measured_rms,

@@ -21,7 +21,6 @@ from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyH
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import Phase
 from mtfed.storage.records import RoundRecord, SettingsRecord
-from mtfed.updates.assignments import compute_target_seconds
 
 _REFERENCE_FRACTION = 0.8
 """The time in which this fraction of the running members delivers is the round's reference time."""
@@ -237,17 +236,18 @@ class RoundMachine:
             return False
         if not self._rare_tasks.isdisjoint(self.plan.members[site_id].label_counts):
             return False
-        is_past_target = context.now - context.round_opened_at >= compute_target_seconds(self.plan)
+        is_past_target = context.now - context.round_opened_at >= (self.plan.target_seconds or math.inf)
         return is_past_target or self._is_always_slow(site_id)
 
     def _is_slow(self, site_id: str, context: RoundContext) -> bool:
-        """A large site has proportionally more time, because its update is worth as much more."""
+        """A large site has proportionally more time, and one that was not ready at the opening has none."""
         if self._reference_seconds == math.inf or context.may_hide_sites:
             return False
-        size_factor = max(self._count_subjects(site_id) / self._reference_subject_count, 1)
-        processes = self._table.list_processes([site_id])
-        seconds = max(map(self._get_transfer_seconds, processes), default=0.0) + _SLOW_MARGIN_SECONDS
-        seconds += _SLOW_FACTOR * size_factor * self._reference_seconds
+        processes, seconds = self._table.list_processes([site_id]), self._reference_seconds
+        if any(item.ready_at <= context.round_opened_at and is_running(item, context) for item in processes):
+            seconds *= _SLOW_FACTOR * max(self._count_subjects(site_id) / self._reference_subject_count, 1)
+            seconds += max(map(self._get_transfer_seconds, processes))
+        seconds += _SLOW_MARGIN_SECONDS
         return context.now - max(context.round_opened_at, context.disturbed_at) >= seconds
 
     def _is_always_slow(self, site_id: str) -> bool:

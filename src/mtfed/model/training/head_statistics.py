@@ -44,7 +44,7 @@ class EmbeddingCache:
     def __init__(self, encoder: Encoder, base: Model, features: RowFeatures) -> None:
         thread_count = torch.get_num_threads()
         self.training_encoder = compute_training_encoder(encoder.layout, base, thread_count=thread_count)
-        self._iterate_embeddings = partial(
+        self.iterate_embeddings = partial(
             iterate_embeddings, encoder, Model(self.training_encoder, {}), features
         )
         self._rows: Rows = np.empty(0, np.intp)
@@ -56,7 +56,7 @@ class EmbeddingCache:
 
     def embed_rows(self, rows: Rows) -> Tensor:
         new_rows = np.setdiff1d(rows, self._rows)
-        parts = [part.cpu() for part in self._iterate_embeddings(new_rows)]
+        parts = [part.cpu() for part in self.iterate_embeddings(new_rows)]
         self._rows, self._embeddings = np.r_[self._rows, new_rows], torch.cat([self._embeddings, *parts])
         order = self._rows.argsort()
         return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]

@@ -19,7 +19,7 @@ from mtfed.model.training.head_statistics import (
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
-from mtfed.model.training.row_budget import RowBudget
+from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, scale_labels
 from mtfed.protocol.base import encode
@@ -40,11 +40,16 @@ def train_locally(
     encoder, sampler, settings = context.encoder, context.sampler, context.directive.training
     cache = EmbeddingCache(encoder, context.inputs.base, context.features)
     seconds = context.inputs.target_time - time.monotonic()
-    limits = row_budget.select_limits(seconds, settings, sampler.estimate_head_row_count())
+    if row_budget.needs_probe(seconds, head_row_count := sampler.estimate_head_row_count()):
+        with row_budget.measure_speed(encoder.module):
+            list(cache.iterate_embeddings(np.arange(PROBE_ROW_COUNT)))
+    limits = row_budget.select_limits(seconds, settings, head_row_count)
     with row_budget.measure_speed(encoder.module):
         samples = draw_head_rows(context, generator, cache, limits.head_fraction)
         tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
-        scale = compute_site_scale(max(sampler.subject_counts[name] for name in samples), settings)
+        scale = compute_site_scale(
+            max(sampler.subject_counts[name] for name in samples), settings, limits.batch_size
+        )
         heads = TrainingHeads(
             tasks,
             learning_rate=scale.head_fraction * settings.head_learning_rate,

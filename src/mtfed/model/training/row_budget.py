@@ -1,4 +1,4 @@
-"""How many rows a site trains on when a round waits for it. See journal/time-to-target.md."""
+"""How many rows a site trains on when a round waits for it. See journal/fast-round.md."""
 
 import contextlib
 import math
@@ -12,15 +12,16 @@ from torch import Tensor, nn
 
 from mtfed.protocol.learning import TrainingSettings
 
-MINIMUM_BATCH_FACTOR = 3
-"""No budget limits a batch to less than this multiple of `batch_size`. A factor of 2 cost rounds."""
+MINIMUM_BATCH_FACTOR = 2
+"""No budget limits a batch to less than this multiple of `batch_size`."""
 MINIMUM_HEAD_ROW_COUNT = 1024
 """No budget limits the heads' sample to fewer rows."""
 _TRAINING_ROW_COST = 3
 """A row of a local step takes about as long as the embeddings of this many rows."""
-_OVERRUN_FACTOR = 1.5
+_OVERRUN_FACTOR = 1.25
 """The heads' sample shrinks only to stay within this multiple of the time, because rare tasks need it."""
 _RECENT_ROUND_COUNT = 3
+PROBE_ROW_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -47,8 +48,12 @@ class RowBudget:
             yield
         self._seconds_per_row.append((time.monotonic() - start_time) / sum(row_counts))
 
+    def needs_probe(self, seconds: float, head_row_count: float) -> bool:
+        """Return whether a large site must first time `PROBE_ROW_COUNT` rows, as after its start."""
+        return not self._seconds_per_row and seconds < math.inf and head_row_count > MINIMUM_HEAD_ROW_COUNT
+
     def select_limits(self, seconds: float, settings: TrainingSettings, head_row_count: float) -> RowLimits:
-        """The first round has no limits. Later the fastest recent one counts, because a process can stall."""
+        """The fastest recent measurement counts, because a process can stall."""
         if not self._seconds_per_row:
             return RowLimits()
         row_limit = seconds / min(self._seconds_per_row)

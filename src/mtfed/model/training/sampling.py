@@ -70,13 +70,17 @@ class SiteScale:
     """The site's subjects, over those of the smallest batch. It scales the training heads' rate."""
 
 
-def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteScale:
+def compute_site_scale(
+    subject_count: int, settings: TrainingSettings, batch_size_limit: float = math.inf
+) -> SiteScale:
+    """The gain also makes up for the shorter steps of batches that a `RowBudget` limits."""
     full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
     local_fraction = min(subject_count / full_count, 1)
+    batch_fraction = min(local_fraction, batch_size_limit / (MAXIMUM_BATCH_FACTOR * settings.batch_size))
     return SiteScale(
         subject_count=subject_count,
         local_fraction=local_fraction,
-        gain=1 / local_fraction / math.sqrt(max(local_fraction, 1 / MAXIMUM_BATCH_FACTOR)),
+        gain=1 / local_fraction / math.sqrt(max(batch_fraction, 1 / MAXIMUM_BATCH_FACTOR)),
         head_fraction=min(subject_count / settings.batch_size, 1),
     )
 

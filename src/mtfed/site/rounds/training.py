@@ -39,9 +39,7 @@ from mtfed.site.task_definitions import derive_site_labels
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
-
-_TRANSFER_FACTOR = 1.5
-"""A step has about half the size of an update."""
+from mtfed.updates.target_time import TRANSFER_FACTOR
 
 _logger = logging.getLogger(__name__)
 
@@ -276,7 +274,7 @@ class SiteTrainer:
             loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
         target_seconds = math.inf
         if assignment.target_seconds is not None and upload_seconds is not None:
-            target_seconds = assignment.target_seconds - _TRANSFER_FACTOR * upload_seconds
+            target_seconds = assignment.target_seconds - TRANSFER_FACTOR * upload_seconds
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base.trained,
