@@ -1,6 +1,6 @@
 """A site's CPU time in each phase of a round, on one core. See journal/wide-encoder.md.
 
-python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 3.5]
+python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 1.1]
 
 `NUMBA_CPU_NAME=generic` selects the portable path of "40m", and also slows the codec's kernels.
 """
@@ -28,6 +28,7 @@ from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.rounds.training import SiteTrainer
+from mtfed.updates.target_time import compute_target_seconds
 
 PHASES = {
     "Pending change": "mtfed.model.training.head_statistics:compute_training_encoder",
@@ -96,8 +97,8 @@ def measure_site(cohort: Cohort, site_id: str, repeat_count: int, upload_seconds
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
     federation.model = codec.apply_step(layout, cohort.initial_model, step)
     run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=upload_seconds)
-    members = dict.fromkeys(cohort.sites, plan.members[site_id])  # Their count determines the target time.
-    plan = msgspec.structs.replace(plan, members=members)
+    target_seconds = compute_target_seconds(layout, plan.code, member_count=len(cohort.sites))
+    plan = msgspec.structs.replace(plan, target_seconds=target_seconds)
     with time_phases(seconds), mock.patch.object(SiteTrainer, "run_round", run_round):
         for _ in range(1 + repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.

@@ -161,6 +161,7 @@ class Participation:
         result = await run_computation(train_model)
         self._enter_upload_phase(assignment.round_number)
         pending = await run_computation(store_update)
+        self._store.release_save()
         reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
         return await self._upload_update(pending, is_resumed=False)
 

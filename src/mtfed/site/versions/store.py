@@ -23,6 +23,8 @@ from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import create_directory
 
 RETAINED_RECORD_NAME = "record.msgpack"
+_LARGE_MODEL_SIZE = 16 * 1024**2
+_SAVE_DELAY_SECONDS = 4.0
 
 _logger = logging.getLogger(__name__)
 
@@ -122,6 +124,7 @@ class VersionStore(ModelStore):
         self._epoch = 0
         self._is_loaded_installed = False
         self._save_task: asyncio.Task[None] | None = None
+        self._is_save_due = asyncio.Event()
 
     async def enter_epoch(self, epoch: int) -> None:
         """Load the state, at the start and after the operator has accepted a new epoch."""
@@ -167,13 +170,25 @@ class VersionStore(ModelStore):
         while self._save_task is not None and not self._save_task.done():
             await self.wait_until_saved()
         if self.loaded is not None:
-            self._save_task = asyncio.create_task(
-                asyncio.to_thread(self._save_model, self.loaded, self.installed)
-            )
+            self._is_save_due.clear()
+            self._save_task = asyncio.create_task(self._save_after_training(self.loaded, self.installed))
+
+    async def _save_after_training(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
+        """Writing a large model at once would take the CPU and the disk from the next round's training."""
+        if loaded.model.encoder.nbytes >= _LARGE_MODEL_SIZE:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SAVE_DELAY_SECONDS):
+                    await self._is_save_due.wait()
+        await asyncio.to_thread(self._save_model, loaded, installed)
+
+    def release_save(self) -> None:
+        """Write the installed model now, if that is still postponed."""
+        self._is_save_due.set()
 
     async def repair_files(self) -> None:
         """Write the installed version again if a full disk or a deletion has left it only in memory."""
-        await self.wait_until_saved()
+        if self._save_task is not None:
+            await asyncio.shield(self._save_task)
         if self.installed is not None and not self.get_model_path(self.installed.record).exists():
             await self._start_saving()
             await self.wait_until_saved()
@@ -186,6 +201,7 @@ class VersionStore(ModelStore):
         self._is_loaded_installed = False
 
     async def wait_until_saved(self) -> None:
+        self.release_save()
         if self._save_task is not None:
             await asyncio.shield(self._save_task)
 
