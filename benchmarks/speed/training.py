@@ -33,7 +33,7 @@ from mtfed.updates.target_time import compute_target_seconds
 PHASES = {
     "Pending change": "mtfed.model.training.head_statistics:compute_training_encoder",
     "Validation": "mtfed.model.training.validation:validate_model",
-    "Head embeddings": "mtfed.model.training.local_steps:draw_head_rows",
+    "Head embeddings": "mtfed.model.training.head_statistics:EmbeddingCache.embed_rows",
     "Local steps": "mtfed.model.training.local_steps:_train_encoder",
     "Encoding": "mtfed.site.rounds.training:encode_update",
     "Apply": "mtfed.codec:apply_step",

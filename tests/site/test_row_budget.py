@@ -105,7 +105,7 @@ def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, uplo
 
 def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
     def train_rounds(limits):
-        monkeypatch.setattr(RowBudget, "select_limits", lambda *_: limits)
+        monkeypatch.setattr(RowBudget, "select_limits", lambda *_, **__: limits)
         rounds = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4, round_count=5)
         return rounds[0][0], np.mean([result.coefficients for result, _ in rounds[1:]], axis=0)
 
@@ -121,12 +121,22 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
     budget, settings = RowBudget(), TrainingSettings()
     assert budget.select_limits(0, settings, 4096) == RowLimits()
     budget._seconds_per_row.extend([1 / 1024, 1.0])
-    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 5.5, 4, -1)] == [
+    assert [budget.select_limits(seconds, settings, 4096) for seconds in (7.75, 5.5, 3.5, -1)] == [
         RowLimits(1, 128),
         RowLimits(1, 64),
         RowLimits(0.625, 64),
         RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 64),
     ]
+
+
+def test_the_heads_sample_and_the_validation_rows_can_overlap_the_upload_but_no_step_can():
+    budget, settings = RowBudget(), TrainingSettings()
+    budget._seconds_per_row.append(1 / 960)
+    for overlap_seconds, batch_size in ((0, 64), (2, 96), (3, 128), (9, 128)):
+        limits = budget.select_limits(
+            4, settings, 1920, validation_row_count=960, overlap_seconds=overlap_seconds
+        )
+        assert limits == RowLimits(1, pytest.approx(batch_size))
 
 
 def test_a_reduced_head_sample_keeps_the_rare_class_and_the_prevalence():

@@ -65,6 +65,10 @@ class SegmentMask:
     """By key holder."""
 
 
+def create_seeds() -> list[bytes]:
+    return [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
+
+
 def create_masks(
     terms: MaskingTerms,
     segments: Mapping[str, Residues],
@@ -74,9 +78,13 @@ def create_masks(
     bound_exponents: Mapping[str, int],
     encoder_part: EncoderPart,
     encoder_weight: float,
+    seeds: Sequence[bytes] = (),
 ) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
-    """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
-    seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
+    """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof.
+
+    Without `seeds` it draws new ones. No two different values may leave the site under the same seeds.
+    """
+    seeds = seeds or create_seeds()
     masks = {
         name: create_mask(terms, seeds, name, residues, bound_exponent=bound_exponents[name])
         for name, residues in segments.items()

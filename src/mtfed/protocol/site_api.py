@@ -334,6 +334,13 @@ class UploadRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The part of the total that `budget_spending` claims. It is omitted without a claim."""
 
 
+class PrefixRequest(Struct, frozen=True, kw_only=True):
+    """The first bytes of a masked update that is not complete. Its first piece may then start after them."""
+
+    round_number: PositiveCount
+    data: Annotated[bytes, Meta(max_length=MAXIMUM_PIECE_SIZE)]
+
+
 class UploadResponse(Struct, frozen=True, kw_only=True):
     offset: Count
     """The offset of the next piece that this replica expects."""
@@ -445,6 +452,7 @@ CLAIM_SPENDING = Endpoint("/v1/site/claim", ClaimRequest, BudgetSpending)
 POLL = Endpoint("/v1/site/poll", PollRequest, PollResponse)
 LIST_VERSIONS = Endpoint("/v1/site/versions", VersionsRequest, VersionsResponse)
 UPLOAD = Endpoint("/v1/site/upload", UploadRequest, UploadResponse)
+UPLOAD_PREFIX = Endpoint("/v1/site/prefix", PrefixRequest, Empty)
 LIST_ENVELOPES = Endpoint("/v1/site/envelopes", EnvelopesRequest, EnvelopesResponse)
 UPLOAD_ANSWER = Endpoint("/v1/site/answer", UploadRequest, UploadResponse)
 DECLINE = Endpoint("/v1/site/decline", DeclineRequest, Empty)

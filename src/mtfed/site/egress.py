@@ -41,6 +41,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.POLL,
     site_api.LIST_VERSIONS,
     site_api.UPLOAD,
+    site_api.UPLOAD_PREFIX,
     site_api.LIST_ENVELOPES,
     site_api.UPLOAD_ANSWER,
     site_api.DECLINE,

@@ -1,7 +1,7 @@
 """A site's update: residues that add across sites, under masks if the plan has them."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -112,6 +112,7 @@ def encode_update(
     site_id: str,
     generator: np.random.Generator,
     classes: ClassCounts = _NO_CLASS_MINIMUM,
+    mask_seeds: Sequence[bytes] = (),
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
@@ -124,6 +125,7 @@ def encode_update(
         site_id=site_id,
         classes=classes,
         is_scaled_down=result.is_scaled_down,
+        mask_seeds=mask_seeds,
     )
 
 
@@ -151,6 +153,7 @@ def pack_update(
     site_id: str,
     classes: ClassCounts = _NO_CLASS_MINIMUM,
     is_scaled_down: bool = False,
+    mask_seeds: Sequence[bytes] = (),
 ) -> bytes:
     """Return the update that has `segments`, under masks if the round has them. See `measure_residues`."""
     exponents = {
@@ -166,6 +169,7 @@ def pack_update(
             site_id=site_id,
             classes=classes,
             bound_exponents=exponents,
+            seeds=mask_seeds,
             encoder_part=encoder_part,
             encoder_weight=math.fsum(assignment.task_shares[task] for task in filter(None, segments)),
         )

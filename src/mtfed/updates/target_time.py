@@ -7,8 +7,8 @@ from mtfed.protocol.rounds import UplinkCode
 TRANSFER_FACTOR = 1.5
 """A step has about half the size of an update."""
 
-_TRAINING_SECONDS = 1.8
-"""What remains for a site at `_SLOW_BYTES_PER_SECOND`. One on a faster link has more."""
+_TRAINING_SECONDS = 1.3
+"""What remains for the local steps at `_SLOW_BYTES_PER_SECOND`. The other work overlaps the upload."""
 _SLOW_BYTES_PER_SECOND = 100_000
 """The part of 1 Mbps that the encoder's coefficients get, beside the tasks' sums and the headers."""
 _SCORING_SECONDS = 8.0

@@ -9,8 +9,8 @@ SITE_ID = "site-003"
 
 def prepare_fork():
     @wrap_attribute(SiteTrainer, "encode_result")
-    def encode_result(original, *arguments, site_id):
+    def encode_result(original, *arguments, site_id, **options):
         if site_id != SITE_ID:
-            return original(*arguments, site_id=site_id)
+            return original(*arguments, site_id=site_id, **options)
         with corrupt_residues("garbage", "encoder", has_valid_checksum=True):
-            return original(*arguments, site_id=site_id)
+            return original(*arguments, site_id=site_id, **options)

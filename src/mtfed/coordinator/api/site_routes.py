@@ -76,6 +76,7 @@ class SiteRoutes:
                 self._create_route(site_api.POLL, self._polling.answer_poll),
                 self._create_route(site_api.LIST_VERSIONS, self._list_versions),
                 self._create_route(site_api.UPLOAD, self._receive_piece),
+                self._create_route(site_api.UPLOAD_PREFIX, self._receive_prefix),
                 self._create_route(site_api.LIST_ENVELOPES, self._list_envelopes),
                 self._create_route(site_api.UPLOAD_ANSWER, self._receive_answer),
                 self._create_route(site_api.DECLINE, self._record_decline),
@@ -264,6 +265,10 @@ class SiteRoutes:
         if response.receipt is not None:
             self._monitor.table.record_delivery(site.caller, request.round_number)
         return response
+
+    async def _receive_prefix(self, site: AuthenticatedSite, request: site_api.PrefixRequest) -> Empty:
+        await self._ingest.receive_prefix(site.site_id, request)
+        return Empty()
 
     async def _list_envelopes(
         self, site: AuthenticatedSite, request: site_api.EnvelopesRequest

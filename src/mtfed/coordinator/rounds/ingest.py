@@ -21,13 +21,14 @@ from mtfed.coordinator.cluster.peer_api import READ_UPLOAD, UploadRangeRequest
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.prefixes import PrefixStore
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.signing import create_update_statement, verify_signature
-from mtfed.protocol.site_api import UploadRequest, UploadResponse
+from mtfed.protocol.site_api import PrefixRequest, UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
@@ -74,6 +75,7 @@ class Ingest:
         self._group_committer = GroupCommitter(view)
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
+        self._prefixes = PrefixStore()
 
     async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:
         offset, receipt = await self._advance_upload(site_id, public_key, request)
@@ -87,6 +89,18 @@ class Ingest:
             with contextlib.suppress(OSError):  # The upload may just have ended.
                 return bytes(await upload.transfer.read_bytes(request.offset, size))
         return b""
+
+    async def receive_prefix(self, site_id: str, request: PrefixRequest) -> None:
+        if not self.accepts_update(site_id, request.round_number):
+            raise RequestError(ErrorCode.LATE, f"round {request.round_number} accepts no update of this site")
+        plan = await self._history.get_plan(self._view.round)
+        definition = await self._history.get_definition(plan.base_version)
+        if len(request.data) >= (maximum_size := self._get_maximum_size(definition, plan, site_id)):
+            raise RequestError(
+                ErrorCode.TOO_LARGE, f"the prefix is not below the limit of {maximum_size} bytes"
+            )
+        self._prefixes.store_prefix(site_id, request.round_number, request.data)
+        self._metrics.uploaded_bytes.inc(len(request.data))
 
     def discard_closed_uploads(self) -> None:
         """Delete the partial uploads of rounds that are no longer open."""
@@ -214,6 +228,10 @@ class Ingest:
                     ErrorCode.DIGEST_MISMATCH, f"blob {key} does not have {request.size} bytes"
                 )
             return PieceWrite(path, 0, payload, key)
+        if not upload.offset and (
+            data := self._prefixes.take_prefix(site_id, key.round_number, request.offset)
+        ):
+            await self._append_piece(site_id, plan, upload, data)
         while (
             request.data
             and upload.offset < request.offset

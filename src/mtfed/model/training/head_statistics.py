@@ -18,7 +18,7 @@ from mtfed.model.noise import derive_key
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.heads import LocalTask
 from mtfed.model.training.local_round import RoundContext
-from mtfed.model.training.sampling import Rows
+from mtfed.model.training.sampling import Rows, Sample
 from mtfed.model.training.subject_sums import add_noise, compute_noise_share, sum_bounded_terms
 from mtfed.model.training.targets import compute_head_targets
 from mtfed.protocol.learning import TaskState
@@ -62,16 +62,19 @@ class EmbeddingCache:
         return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]
 
 
-def draw_head_rows(
-    context: RoundContext, generator: np.random.Generator, cache: EmbeddingCache, fraction: float
-) -> dict[str, HeadRows]:
-    directive, dataset = context.directive, context.dataset.training
+def draw_head_sample(context: RoundContext, generator: np.random.Generator, fraction: float) -> Sample:
+    directive = context.directive
     row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
-    sample = context.sampler.draw_head_sample(row_ratios, generator, context.sample_minimum, fraction)
-    embeddings = cache.embed_rows(sample.rows)
-    targets = compute_head_targets(context, sample, embeddings)
+    return context.sampler.draw_head_sample(row_ratios, generator, context.sample_minimum, fraction)
+
+
+def split_head_sample(
+    context: RoundContext, sample: Sample, embeddings: Tensor, fraction: float
+) -> dict[str, HeadRows]:
+    """Without a `class_minimum` the targets need no embeddings, so `embeddings` may have no columns."""
+    targets, dataset = compute_head_targets(context, sample, embeddings), context.dataset.training
     samples = {}
-    for index, name in enumerate(directive.loss_weights):
+    for index, name in enumerate(context.directive.loss_weights):
         rows = np.flatnonzero(sample.weights[:, index])
         samples[name] = HeadRows(
             expansion_factor=context.sampler.compute_expansion_factor(name, fraction),

@@ -18,6 +18,7 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.validation import Baseline
 from mtfed.tasks.statistics import TaskStatistics
+from mtfed.updates.encoding import TrainingResult
 
 _Result = TypeVar("_Result")
 
@@ -51,6 +52,10 @@ class LocalRound:
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
     """It is called after every batch."""
+    send_delta: Callable[[TrainingResult], None] | None = None
+    """A large site calls it after its local steps, if the tasks' terms can wait. They are still zeros."""
+    upload_seconds: float = 0.0
+    """The time that the delta's upload takes, in which such a site computes those terms."""
 
     @property
     def served(self) -> Model:

@@ -1,6 +1,8 @@
 """The local steps of a site without a privacy budget, which train the encoder and the training heads."""
 
+import math
 import time
+from collections.abc import Callable
 
 import numpy as np
 import torch
@@ -14,14 +16,16 @@ from mtfed.model.training.head_statistics import (
     add_head_noise,
     add_head_statistics,
     create_local_task,
-    draw_head_rows,
+    draw_head_sample,
+    split_head_sample,
 )
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
-from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget
+from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget, RowLimits
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, scale_labels
+from mtfed.model.training.validation import count_validation_rows
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
 from mtfed.runtime.allocator import release_free_memory
@@ -30,26 +34,33 @@ from mtfed.updates.encoding import TrainingResult
 _NOISE_ROW_COUNT = 32
 """The rows whose gradient gives the encoder's noise its scale and its directions."""
 _LARGE_SAMPLE_SIZE = 500
-"""Smaller samples free too little memory to be worth the page faults of the next round."""
+"""Smaller samples free too little memory to be worth the next round's page faults, and take too little
+time to be worth an early upload."""
 
 
 def train_locally(
-    context: RoundContext, subspace: Subspace, generator: np.random.Generator, row_budget: RowBudget
+    context: RoundContext,
+    subspace: Subspace,
+    generator: np.random.Generator,
+    row_budget: RowBudget,
+    *,
+    add_other_terms: Callable[[RoundContext], None],
 ) -> TrainingResult:
-    """Take the local steps, and add each head's statistics to those of `context`."""
+    """Take the local steps first, so that their delta can leave. Then fill in the statistics of `context`."""
     encoder, sampler, settings = context.encoder, context.sampler, context.directive.training
     cache = EmbeddingCache(encoder, context.inputs.base, context.features)
-    seconds = context.inputs.target_time - time.monotonic()
-    if row_budget.needs_probe(seconds, head_row_count := sampler.estimate_head_row_count()):
-        with row_budget.measure_speed(encoder.module):
-            list(cache.iterate_embeddings(np.arange(PROBE_ROW_COUNT)))
-    limits = row_budget.select_limits(seconds, settings, head_row_count)
+    is_large = not context.class_minimum and sampler.estimate_head_row_count() >= _LARGE_SAMPLE_SIZE
+    send_delta = context.inputs.send_delta if is_large else None
+    limits = _select_limits(context, cache, row_budget, context.inputs.upload_seconds if send_delta else 0.0)
     with row_budget.measure_speed(encoder.module):
-        samples = draw_head_rows(context, generator, cache, limits.head_fraction)
-        tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
-        scale = compute_site_scale(
-            max(sampler.subject_counts[name] for name in samples), settings, limits.batch_size
+        sample = draw_head_sample(context, generator, limits.head_fraction)
+        embeddings = (
+            cache.embed_rows(sample.rows) if context.class_minimum else torch.empty(len(sample.rows), 0)
         )
+        samples = split_head_sample(context, sample, embeddings, limits.head_fraction)
+        tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
+        subject_count = max(sampler.subject_counts[name] for name in samples)
+        scale = compute_site_scale(subject_count, settings, limits.batch_size)
         heads = TrainingHeads(
             tasks,
             learning_rate=scale.head_fraction * settings.head_learning_rate,
@@ -59,6 +70,21 @@ def train_locally(
         coefficients, largest_step_sum, noise_rms = _train_encoder(
             context, subspace, scale, heads, generator, cache, limits.batch_size
         )
+        head_deltas = heads.heads - torch.stack([task.training_head for task in tasks])
+        delta_bounds = heads.compute_delta_bounds(settings.head_learning_rate)
+        result = TrainingResult(
+            tasks=context.statistics,
+            coefficients=coefficients,
+            is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
+            step_scales=encoder.get_step_scales(subspace),
+            largest_step_sum=largest_step_sum,
+            largest_noise_rms=noise_rms,
+        )
+        if send_delta:
+            send_delta(result)
+        if not context.class_minimum:
+            samples = split_head_sample(context, sample, cache.embed_rows(sample.rows), limits.head_fraction)
+    add_other_terms(context)
     for index, (name, rows) in enumerate(samples.items()):
         add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
         if context.minimum_subject_count:
@@ -67,15 +93,22 @@ def train_locally(
             )
     if cache.row_count >= _LARGE_SAMPLE_SIZE:
         release_free_memory()
-    head_deltas = heads.heads - torch.stack([task.training_head for task in tasks])
-    delta_bounds = heads.compute_delta_bounds(settings.head_learning_rate)
-    return TrainingResult(
-        tasks=context.statistics,
-        coefficients=coefficients,
-        is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
-        step_scales=encoder.get_step_scales(subspace),
-        largest_step_sum=largest_step_sum,
-        largest_noise_rms=noise_rms,
+    return result
+
+
+def _select_limits(
+    context: RoundContext, cache: EmbeddingCache, row_budget: RowBudget, overlap_seconds: float
+) -> RowLimits:
+    head_row_count, target_time = context.sampler.estimate_head_row_count(), context.inputs.target_time
+    if target_time < math.inf and row_budget.needs_probe(head_row_count):
+        with row_budget.measure_speed(context.encoder.module):
+            list(cache.iterate_embeddings(np.arange(PROBE_ROW_COUNT)))
+    return row_budget.select_limits(
+        target_time - time.monotonic(),
+        context.directive.training,
+        head_row_count,
+        validation_row_count=count_validation_rows(context),
+        overlap_seconds=overlap_seconds,
     )
 
 

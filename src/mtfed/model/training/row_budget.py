@@ -48,20 +48,29 @@ class RowBudget:
             yield
         self._seconds_per_row.append((time.monotonic() - start_time) / sum(row_counts))
 
-    def needs_probe(self, seconds: float, head_row_count: float) -> bool:
+    def needs_probe(self, head_row_count: float) -> bool:
         """Return whether a large site must first time `PROBE_ROW_COUNT` rows, as after its start."""
-        return not self._seconds_per_row and seconds < math.inf and head_row_count > MINIMUM_HEAD_ROW_COUNT
+        return not self._seconds_per_row and head_row_count > MINIMUM_HEAD_ROW_COUNT
 
-    def select_limits(self, seconds: float, settings: TrainingSettings, head_row_count: float) -> RowLimits:
-        """The fastest recent measurement counts, because a process can stall."""
+    def select_limits(
+        self,
+        seconds: float,
+        settings: TrainingSettings,
+        head_row_count: float,
+        *,
+        validation_row_count: int = 0,
+        overlap_seconds: float = 0.0,
+    ) -> RowLimits:
+        """The steps must end within `seconds`, and the other rows at most `overlap_seconds` later."""
         if not self._seconds_per_row:
             return RowLimits()
-        row_limit = seconds / min(self._seconds_per_row)
-        # The targets of a batch need its embeddings too.
-        batch_cost = (_TRAINING_ROW_COST + 1) * max(settings.step_count, 1)
+        speed = 1 / min(self._seconds_per_row)  # The fastest recent one, because a process can stall.
+        row_limit = speed * (seconds + overlap_seconds)
+        batch_cost = _TRAINING_ROW_COST * max(settings.step_count, 1)
         minimum_size = MINIMUM_BATCH_FACTOR * settings.batch_size
-        head_row_limit = max(_OVERRUN_FACTOR * row_limit - batch_cost * minimum_size, MINIMUM_HEAD_ROW_COUNT)
+        head_row_limit = _OVERRUN_FACTOR * row_limit - validation_row_count - batch_cost * minimum_size
+        step_row_limit = min(speed * seconds, row_limit - validation_row_count - head_row_count)
         return RowLimits(
-            head_fraction=min(head_row_limit / head_row_count, 1.0),
-            batch_size=max((row_limit - head_row_count) / batch_cost, minimum_size),
+            head_fraction=min(max(head_row_limit, MINIMUM_HEAD_ROW_COUNT) / head_row_count, 1.0),
+            batch_size=max(step_row_limit / batch_cost, minimum_size),
         )

@@ -81,14 +81,16 @@ class LocalTrainer:
                 return self._budget.release_round(context, _compute_sums(context))
             generator = np.random.default_rng(int.from_bytes(context.key))
             with seed_generators(int(generator.integers(2**63)), encoder.device), encoder.use_fast_kernels():
-                for item in _compute_sums(context):
-                    store_sum(context, item, item.sum_terms())
-                if self._reports_metrics:
-                    add_validation_statistics(context)
-                    add_revision_flags(context)
                 if inputs.subspace is None:
+                    _add_sums_and_reports(context)
                     return create_untrained_result(context.statistics)
-                return train_locally(context, inputs.subspace, generator, self._row_budget)
+                return train_locally(
+                    context,
+                    inputs.subspace,
+                    generator,
+                    self._row_budget,
+                    add_other_terms=_add_sums_and_reports,
+                )
 
     def _create_context(self, inputs: LocalRound) -> RoundContext:
         head_size = None if inputs.subspace is None else self._encoder.layout.head_size
@@ -108,6 +110,14 @@ class LocalTrainer:
                 for name in inputs.directive.loss_weights
             },
         )
+
+
+def _add_sums_and_reports(context: RoundContext) -> None:
+    for item in _compute_sums(context):
+        store_sum(context, item, item.sum_terms())
+    if context.reports_metrics:
+        add_validation_statistics(context)
+        add_revision_flags(context)
 
 
 def _compute_sums(context: RoundContext) -> list[SubjectSum]:

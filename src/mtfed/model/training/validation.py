@@ -85,6 +85,13 @@ def add_validation_statistics(context: RoundContext) -> None:
             add_shared_noise(terms, directive.tasks[name], key=noise_key, site_count=site_count)
 
 
+def count_validation_rows(context: RoundContext) -> int:
+    """Return about how many rows `add_validation_statistics` scores."""
+    scopes = (context.directive.validation_scopes.get(name, "report") for name in context.statistics)
+    is_reporting = context.reports_metrics and "report" in scopes
+    return is_reporting * min(context.dataset.validation.row_count, MAXIMUM_VALIDATION_ROW_COUNT)
+
+
 def validate_model(
     encoder: Encoder,
     model: Model,

@@ -19,6 +19,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.records import UpdateRecord
 from mtfed.site.rounds.baselines import StoredBaselines
+from mtfed.site.rounds.early_upload import EarlyUpload
 from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
@@ -86,7 +87,7 @@ class Participation:
             self._state.pending_update_path.unlink()
             return 0
         self._enter_upload_phase(pending.round_number)
-        return pending.round_number if await self._upload_update(pending, is_resumed=True) else 0
+        return pending.round_number if await self._upload_update(pending, offset=None) else 0
 
     async def answer_assignment(
         self, assignment: Assignment, trainer: SiteTrainer, *, deadline: float
@@ -127,6 +128,17 @@ class Participation:
             directive = replace(assignment.directive, is_last_round_unread=False)
             assignment = replace(assignment, directive=directive)
 
+        upload_seconds = self._client.link.get_best_seconds(update_size)
+        early_upload = EarlyUpload(
+            self._client,
+            trainer,
+            assignment,
+            upload_seconds=upload_seconds,
+            check_permission=functools.partial(
+                check_policy_is_current, self._state, trainer.configuration.policy
+            ),
+        )
+
         def train_model() -> TrainingResult:
             result = trainer.run_round(
                 loaded.model,
@@ -137,7 +149,8 @@ class Participation:
                 time_limit_seconds=self._client.link.get_training_seconds(
                     update_size, deadline - time.monotonic()
                 ),
-                upload_seconds=self._client.link.get_best_seconds(update_size),
+                upload_seconds=upload_seconds,
+                send_delta=early_upload.send_delta if early_upload.is_enabled else None,
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
             if assignment.evaluated_version is not None:
@@ -151,7 +164,7 @@ class Participation:
 
         def store_update() -> PendingUpdate:
             with translate_errors(DeclineReason.TRAINING_ERROR):
-                pending = self._store_update(assignment, trainer, result)
+                pending = self._store_update(assignment, trainer, result, early_upload.encode_result(result))
                 # After the update, so that a round which a crash repeats gives the same bytes.
                 if baselines != stored.tasks:
                     self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
@@ -163,7 +176,7 @@ class Participation:
         pending = await run_computation(store_update)
         self._store.release_save()
         reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
-        return await self._upload_update(pending, is_resumed=False)
+        return await self._upload_update(pending, offset=await early_upload.wait_for_offset())
 
     async def _needs_new_release(self, assignment: Assignment) -> bool:
         """Whether the last round's claim was lost to a copy that then delivered no update."""
@@ -186,9 +199,8 @@ class Participation:
             raise DeclineError(DeclineReason.OUT_OF_TIME, f"round {round_number} closed during the training")
 
     def _store_update(
-        self, assignment: Assignment, trainer: SiteTrainer, result: TrainingResult
+        self, assignment: Assignment, trainer: SiteTrainer, result: TrainingResult, payload: bytes
     ) -> PendingUpdate:
-        payload = trainer.encode_result(assignment, result, site_id=self._client.egress.identity.site_id)
         update = decode(payload, Update)  # Nothing but a valid `Update` is uploaded.
         pending = PendingUpdate(
             epoch=assignment.epoch,
@@ -212,7 +224,7 @@ class Participation:
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 
-    async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> bool:
+    async def _upload_update(self, pending: PendingUpdate, *, offset: int | None) -> bool:
         """Return False if the update was dropped, because its policy no longer applies."""
         epoch, round_number = pending.epoch, pending.round_number
         spending = self._ledger_file.get_spending()
@@ -221,7 +233,8 @@ class Participation:
                 self._client,
                 round_number=round_number,
                 payload=pending.payload,
-                is_resumed=is_resumed,
+                is_resumed=offset is None,
+                prefix_size=offset or 0,
                 budget_spending=spending and replace(spending, ledger_hash=pending.claim_id),
                 release_cost=pending.release_cost,
                 check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),

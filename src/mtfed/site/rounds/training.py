@@ -4,7 +4,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -234,12 +234,13 @@ class SiteTrainer:
         time_limit_seconds: float = math.inf,
         upload_seconds: float | None = None,
         report_progress: Callable[[], None] = lambda: None,
+        send_delta: Callable[[TrainingResult], None] | None = None,
     ) -> TrainingResult:
         """Train those tasks of `assignment` that the policy admits.
 
         At continuous pace the round waits for the site, which therefore draws only as many rows as its
         speed and `upload_seconds` allow. Without `upload_seconds`, the result depends on no measured speed.
-        A result that leaves a hospital must not have `has_paired_noise`.
+        A result that leaves a hospital must not have `has_paired_noise`. For `send_delta`, see `LocalRound`.
         """
         import torch
 
@@ -275,6 +276,15 @@ class SiteTrainer:
         target_seconds = math.inf
         if assignment.target_seconds is not None and upload_seconds is not None:
             target_seconds = assignment.target_seconds - TRANSFER_FACTOR * upload_seconds
+
+        def clip_result(result: TrainingResult) -> TrainingResult:
+            step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
+            noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
+            largest_rms = max(noise_rms + step_sum, compute_delta_limit(assignment))
+            return clip_deltas(
+                self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
+            )
+
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base.trained,
@@ -296,6 +306,9 @@ class SiteTrainer:
             target_time=time.monotonic() + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
+            send_delta=send_delta
+            and (lambda result: send_delta(clip_result(self._splitter.join_result(result)))),
+            upload_seconds=upload_seconds or 0.0,
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
@@ -303,12 +316,7 @@ class SiteTrainer:
                 self._is_encoder_checked = True
             result = self._splitter.join_result(self._trainer.train_round(self._splitter.split_round(inputs)))
             self.label_checker.add_votes(assignment, result.tasks)
-            step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
-            noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
-            largest_rms = max(noise_rms + step_sum, compute_delta_limit(assignment))
-            return clip_deltas(
-                self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
-            )
+            return clip_result(result)
 
     def list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
@@ -323,7 +331,14 @@ class SiteTrainer:
             _logger.warning("applying the class minimum to round %d: %s", assignment.round_number, error)
             return set()
 
-    def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
+    def encode_result(
+        self,
+        assignment: Assignment,
+        result: TrainingResult,
+        *,
+        site_id: str,
+        mask_seeds: Sequence[bytes] = (),
+    ) -> bytes:
         """Return the update for a result of `run_round`."""
         classes = self.data.admission.classes
         counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
@@ -336,6 +351,7 @@ class SiteTrainer:
                 site_id=site_id,
                 classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),
+                mask_seeds=mask_seeds,
             )
 
 

@@ -28,6 +28,7 @@ async def upload_update(
     round_number: int,
     payload: bytes,
     is_resumed: bool = True,
+    prefix_size: int = 0,
     endpoint: Endpoint[UploadRequest, UploadResponse] = site_api.UPLOAD,
     budget_spending: BudgetSpending | None = None,
     release_cost: float = 0.0,
@@ -35,16 +36,16 @@ async def upload_update(
 ) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
-    Without `is_resumed`, no replica has a part of the update yet. `check_permission` is called before each
-    piece with data, and ends the upload by raising. If `budget_spending` has a claim, no data is sent before
-    the coordinator has granted it the last `release_cost` of the total.
+    Without `is_resumed`, the client's replica has only the first `prefix_size` bytes. `check_permission` is
+    called before each piece with data, and ends the upload by raising. If `budget_spending` has a claim, no
+    data is sent before the coordinator has granted it the last `release_cost` of the total.
     """
     upload = _Upload(
         client,
         endpoint,
         round_number,
         payload,
-        is_resumed=is_resumed,
+        offset=None if is_resumed else prefix_size,
         budget_spending=budget_spending,
         release_cost=release_cost,
         check_permission=check_permission,
@@ -64,7 +65,7 @@ class _Upload:
         round_number: int,
         payload: bytes,
         *,
-        is_resumed: bool,
+        offset: int | None,
         budget_spending: BudgetSpending | None,
         release_cost: float,
         check_permission: Callable[[], None],
@@ -78,7 +79,7 @@ class _Upload:
         self._payload = payload
         self._digest = hash_bytes(payload)
         self.receipt: Receipt | None = None
-        self.offset = None if is_resumed else 0
+        self.offset = offset
         """The offset that the receiver expects. After a failure it is unknown."""
         self._has_failed = self._has_sent_last_piece = False
         self._receiver_url: str | None = None

@@ -1,0 +1,96 @@
+"""Sending a masked update's encoder segment while the site still computes its tasks' terms.
+
+The segment starts the update's bytes. It is random without the masks' seeds, which leave only with the rest.
+So a prefix that is lost or unused costs only time. See journal/fast-round.md.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from mtfed.masking.envelopes import create_seeds
+from mtfed.protocol import site_api
+from mtfed.protocol.base import decode
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.rounds import Assignment, Update
+from mtfed.site.client import SiteClient
+from mtfed.site.rounds.training import SiteTrainer
+from mtfed.updates.encoding import TrainingResult
+
+_MINIMUM_UPLOAD_SECONDS = 0.25
+"""A shorter upload gains less than a further request costs."""
+_MAXIMUM_PIECE_SECONDS = 4.0
+
+
+class EarlyUpload:
+    """One round's prefix. Construct it on the event loop, and call its other plain methods while training."""
+
+    def __init__(
+        self,
+        client: SiteClient,
+        trainer: SiteTrainer,
+        assignment: Assignment,
+        *,
+        upload_seconds: float,
+        check_permission: Callable[[], None],
+    ) -> None:
+        self._client, self._trainer, self._assignment = client, trainer, assignment
+        self._check_permission = check_permission
+        self._loop = asyncio.get_running_loop()
+        self._seeds = create_seeds()
+        self._prefix = b""
+        self._request: Future[str | None] | None = None
+        self.is_enabled = (
+            assignment.masking is not None
+            and assignment.target_seconds is not None
+            and upload_seconds >= _MINIMUM_UPLOAD_SECONDS
+            and not client.egress.network.urls  # A gateway may send the rest to another replica.
+        )
+
+    def send_delta(self, result: TrainingResult) -> None:
+        """Start to send the encoder segment of `result`, whose tasks' terms are placeholders."""
+        payload = self._encode_result(result)
+        segment = decode(payload, Update).segments[ENCODER_SEGMENT]
+        link = self._client.link
+        size_limit = min(int(_MAXIMUM_PIECE_SECONDS * link.bytes_per_second), link.maximum_burst_size)
+        size = min(payload.index(segment) + len(segment), size_limit, site_api.MAXIMUM_PIECE_SIZE)
+        self._prefix = payload[:size]
+        self._request = asyncio.run_coroutine_threadsafe(self._send_prefix(self._prefix), self._loop)
+
+    def encode_result(self, result: TrainingResult) -> bytes:
+        payload = self._encode_result(result)
+        if payload.startswith(self._prefix):
+            return payload
+        # The same masks on other values would reveal their difference.
+        self._seeds, self._prefix = create_seeds(), b""
+        return self._encode_result(result)
+
+    async def wait_for_offset(self) -> int:
+        """Return how many bytes of the encoded result the client's current replica has."""
+        if self._request is None:
+            return 0
+        url = await asyncio.wrap_future(self._request)
+        return len(self._prefix) if url == self._client.url else 0
+
+    def _encode_result(self, result: TrainingResult) -> bytes:
+        site_id = self._client.egress.identity.site_id
+        return self._trainer.encode_result(self._assignment, result, site_id=site_id, mask_seeds=self._seeds)
+
+    async def _send_prefix(self, prefix: bytes) -> str | None:
+        """Try once, and return the URL of the replica that has stored `prefix`."""
+        client, url, start_time = self._client, self._client.url, time.monotonic()
+        request = site_api.PrefixRequest(round_number=self._assignment.round_number, data=prefix)
+        timeout_seconds = client.timeout_seconds + 2 * client.link.get_transfer_seconds(len(prefix))
+        with contextlib.suppress(MtfedError):
+            self._check_permission()
+            await client.egress.call_endpoint(
+                url, site_api.UPLOAD_PREFIX, request, timeout_seconds=timeout_seconds
+            )
+            seconds = time.monotonic() - start_time
+            client.link.add_sample(len(prefix), seconds)
+            await asyncio.sleep(client.link.get_minimum_seconds(len(prefix)) - seconds)
+            return url
+        return None

@@ -1,0 +1,80 @@
+"""A large site on a slow link sends its encoder's segment before its update is complete."""
+
+import dataclasses
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from mtfed.protocol import site_api
+from mtfed.protocol.base import decode
+from mtfed.protocol.rounds import Update
+from mtfed.simulation.members import SiteOptions
+from mtfed.simulation.network.link import Link
+from mtfed.simulation.network.shaper import run_link_shaper
+from mtfed.site.compute import run_computation
+from mtfed.site.egress_log import read_records
+from mtfed.site.link import LinkEstimator
+from mtfed.site.records import RequestRecord
+from mtfed.site.rounds.early_upload import EarlyUpload
+from mtfed.updates.assignments import create_assignment
+from tests.cluster.test_absent_sites import list_contributors
+from tests.learning.cohort import Cohort
+from tests.masking.test_rounds import create_federation
+
+
+@pytest.mark.usefixtures("single_threaded_torch")
+@pytest.mark.parametrize("is_repaired", [False, True])
+async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got_new_masks(
+    tmp_path, is_repaired
+):
+    federation, prefixes = create_federation(tmp_path, Cohort(4000, seed=1).split_sites(5)), []
+    plan, trainer = federation.open_round(), federation._trainers["site-0"]
+    assignment = replace(create_assignment(plan, "site-0", seconds_remaining=100), target_seconds=1000)
+
+    async def call_endpoint(_url, _endpoint, request, **_):
+        prefixes.append(request.data)
+
+    egress = SimpleNamespace(
+        call_endpoint=call_endpoint,
+        identity=SimpleNamespace(site_id="site-0"),
+        network=SimpleNamespace(urls=()),
+    )
+    client = SimpleNamespace(egress=egress, url="replica", link=LinkEstimator(), timeout_seconds=4)
+    upload = EarlyUpload(client, trainer, assignment, upload_seconds=1, check_permission=lambda: None)
+    result = await run_computation(
+        lambda: trainer.run_round(federation.model, assignment, send_delta=upload.send_delta)
+    )
+    assert result.tasks == trainer.run_round(federation.model, assignment).tasks
+    if is_repaired:
+        result = dataclasses.replace(result, coefficients=result.coefficients / 2)
+    payload, offset = upload.encode_result(result), await upload.wait_for_offset()
+    (prefix,), update = prefixes, decode(payload, Update)
+    assert offset == (0 if is_repaired else len(prefix)) and len(prefix) > len(update.segments[""])
+    assert not any(envelope in prefix for envelope in update.envelopes)
+    equal_fraction = sum(map(int.__eq__, prefix, payload)) / len(prefix)
+    assert equal_fraction < 0.02 if is_repaired else equal_fraction == 1
+
+
+async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort):
+    cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3)
+    paths = sorted((small_cohort / "sites").iterdir(), key=lambda path: -measure_size(path))[:5]
+    link = Link(uplink_kilobits_per_second=1000, downlink_kilobits_per_second=1000)
+    async with run_link_shaper({"slow": link}) as shaper:
+        slow = SiteOptions(data_directory=paths[0], proxy_url=shaper.proxy_urls["slow"])
+        await cluster.add_sites({"slow": slow} | {path.name: path for path in paths[1:]})
+        await cluster.wait_for_version(3)
+    assert "slow" in await list_contributors(cluster, 3)
+    round_number = (await cluster.admin.get_manifest(3)).round_number
+    prefix, piece = (
+        record
+        for record in read_records(cluster.sites["slow"].state.directory)
+        if isinstance(record, RequestRecord)
+        and record.path in (site_api.UPLOAD_PREFIX.path, site_api.UPLOAD.path)
+        and record.message["round_number"] == round_number
+    )
+    assert prefix.message["data"]["size"] == piece.message["offset"] > 2 * piece.message["data"]["size"]
+
+
+def measure_size(directory):
+    return sum(path.stat().st_size for path in directory.rglob("*.parquet"))
