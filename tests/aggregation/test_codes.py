@@ -13,7 +13,7 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.tasks.statistics import flatten_statistics
-from mtfed.updates.codes import UPDATE_SIZE, plan_code
+from mtfed.updates.codes import UPDATE_SIZE, compute_pace_gain, plan_code
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, TASKS, Federation
@@ -58,6 +58,8 @@ def test_continuous_pace_sends_fewer_coefficients_only_of_a_model_that_is_hashed
         ]
     )
     assert 0.6 * fraction * fixed_count < count <= fraction * fixed_count
+    gain = compute_pace_gain(definition, Settings(tasks=TASKS, pace="continuous"))
+    assert gain == 1 if encoder == "small" else 1.2 < gain < 1.3
 
 
 @pytest.mark.parametrize("changes", [{}, {"uplink_bits": 2.0, "downlink_bits": 1.0}])

@@ -44,7 +44,7 @@ from mtfed.protocol.masking import (
 )
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
-from mtfed.updates.codes import plan_code, select_downlink_bits
+from mtfed.updates.codes import compute_pace_gain, plan_code, select_downlink_bits
 from mtfed.updates.ranges import bound_range
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.target_time import compute_target_seconds
@@ -180,6 +180,9 @@ def plan_round(
     if evaluation := select_pending_request(evaluation, base):
         directive = add_evaluation_fields(directive, settings.tasks)
     if directive.trains_encoder:
+        directive = replace(
+            directive, hashed_gain=directive.hashed_gain * compute_pace_gain(definition, settings)
+        )
         measured_rms = directive.state.expected_rms if settings.training == base.settings.training else ()
         code = plan_code(
             definition, settings, measured_rms or (), round_number=round_number, site_count=len(capped_counts)

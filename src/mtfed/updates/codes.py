@@ -4,6 +4,8 @@ import math
 from collections.abc import Sequence
 from typing import Literal
 
+from msgspec.structs import replace
+
 from mtfed.codec import derive_sign_seed
 from mtfed.codec.sizes import MAXIMUM_QUANTIZED_BITS
 from mtfed.codec.subspace import reduce_layout, select_shapes
@@ -17,6 +19,7 @@ CONTINUOUS_BUCKET_COUNT = 384
 """The limit at continuous pace. "40m" then sends a quarter of `UPDATE_SIZE`. See journal/fast-round.md."""
 STEP_BITS = 4.0
 """The step's bits per coefficient."""
+_GAIN_EXPONENT = 0.15
 
 
 def plan_code(
@@ -28,22 +31,38 @@ def plan_code(
     site_count: int,
 ) -> UplinkCode:
     """Return the code of a training round. Without `measured_rms`, `ranges.bound_range` sets its range."""
-    layout, uplink_bits = definition.layout, settings.codec.uplink_bits
-    size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
-    has_size_for_16_bits = 2 * layout.parameter_count <= size
-    is_limited = settings.pace == "continuous" and not uplink_bits
-    shapes = select_shapes(
-        layout,
-        code_count=len(definition.features),
-        value_count=size,
-        bucket_limit=CONTINUOUS_BUCKET_COUNT if is_limited else math.inf,
-    )
+    layout, shapes = definition.layout, _select_shapes(definition, settings)
+    has_size_for_16_bits = 2 * layout.parameter_count <= _get_size(definition, settings)
     return UplinkCode(
         subspace=Subspace(seed=derive_sign_seed(definition.seed, round_number, "uplink"), shapes=shapes),
         bits=select_sum_bits(site_count) if measured_rms and not has_size_for_16_bits else 16,
         expected_rms=tuple(measured_rms) or (1.0,) * len(layout.tensors),
         is_bounded=not measured_rms,
         is_halved=not measured_rms and not has_size_for_16_bits,
+    )
+
+
+def compute_pace_gain(definition: Definition, settings: Settings) -> float:
+    """Return the factor on the hashed matrices' step that makes up for `CONTINUOUS_BUCKET_COUNT`."""
+    fixed_count, count = (
+        sum(map(math.prod, _select_shapes(definition, item).values())) or 1
+        for item in (replace(settings, pace="fixed"), settings)
+    )
+    return math.pow(max(fixed_count / count, 1), _GAIN_EXPONENT)
+
+
+def _get_size(definition: Definition, settings: Settings) -> float:
+    bits = settings.codec.uplink_bits
+    return bits * definition.layout.parameter_count / 8 if bits else UPDATE_SIZE
+
+
+def _select_shapes(definition: Definition, settings: Settings) -> dict[str, tuple[int, int]]:
+    is_limited = settings.pace == "continuous" and not settings.codec.uplink_bits
+    return select_shapes(
+        definition.layout,
+        code_count=len(definition.features),
+        value_count=_get_size(definition, settings),
+        bucket_limit=CONTINUOUS_BUCKET_COUNT if is_limited else math.inf,
     )
 
 

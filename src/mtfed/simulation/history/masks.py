@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, Update
@@ -16,13 +16,13 @@ from mtfed.simulation.history.observer import Observation
 _MASKED_SITE_COUNT = 5
 
 
+def is_unmasked(data: Buffer) -> bool:
+    """Return whether the bytes are not uniform. Without a mask, many of them are 0 or 255."""
+    values = np.frombuffer(data, np.uint8)
+    return int(np.count_nonzero((values == 0) | (values == 255))) > len(values) / 32 + 16
+
+
 def list_unmasked_segments(update: Update) -> tuple[str, ...]:
-    """Return the segments whose bytes are not uniform. Without a mask, many of them are 0 or 255."""
-
-    def is_unmasked(data: memoryview) -> bool:
-        values = np.frombuffer(data, np.uint8)
-        return int(np.count_nonzero((values == 0) | (values == 255))) > len(values) / 32 + 16
-
     return tuple(sorted(name for name, data in update.segments.items() if is_unmasked(data)))
 
 

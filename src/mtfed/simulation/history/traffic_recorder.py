@@ -19,10 +19,10 @@ from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import Answer
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import POLL, SIGNATURE_HEADER, UPLOAD, ProbeRequest, UploadRequest
+from mtfed.protocol.site_api import POLL, SIGNATURE_HEADER, UPLOAD, PrefixRequest, ProbeRequest, UploadRequest
 from mtfed.simulation.history.events import AnswerSent, Leak, Request, UpdateSent, append_event
 from mtfed.simulation.history.exchanges import Message, MessageParser, describe_request, describe_response
-from mtfed.simulation.history.masks import list_unmasked_segments
+from mtfed.simulation.history.masks import is_unmasked, list_unmasked_segments
 from mtfed.simulation.ports import HOST
 from mtfed.simulation.processes.control import Control, SimulatorStep
 from mtfed.site.egress import Egress
@@ -37,6 +37,8 @@ class TrafficRecorder:
         self.allowed_ports = allowed_ports
         self.has_polled = False
         self._uploads: dict[str, tuple[str, bytearray]] = {}
+        self.prefix = b""
+        """The data of the last `PrefixRequest`."""
         """By path, the digest and the bytes so far."""
         self._signing_times: dict[str, list[float]] = {}
         """By signature. Equal requests have the same one."""
@@ -73,7 +75,7 @@ class TrafficRecorder:
         """Assemble the pieces of an update or an answer, and record what the whole contains."""
         digest, received = self._uploads.get(path, ("", bytearray()))
         if digest != upload.digest:
-            received = bytearray()
+            received = bytearray(self.prefix if upload.offset == len(self.prefix) else b"")
         self._uploads[path] = upload.digest, received
         if not upload.data or upload.offset > len(received):
             return
@@ -173,6 +175,10 @@ class RecordedTlsObject(ssl.SSLObject):
         append_event(self.recorder.control.history_path, request)
         if isinstance(body, UploadRequest):
             self.recorder.inspect_upload(request.path, body)
+        elif isinstance(body, PrefixRequest):
+            self.recorder.prefix = body.data
+            if is_unmasked(body.data):
+                self.recorder.report_leak(f"the prefix for round {body.round_number} is not masked")
         elif isinstance(body, ProbeRequest) and body.padding.strip(b"\0"):
             self.recorder.report_leak("the padding of a probe is not all zeros")
         elif request.path == POLL.path and not self.recorder.has_polled:
