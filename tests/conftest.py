@@ -13,6 +13,7 @@ from mtfed.protocol.configuration import FederationConfiguration, format_toml, r
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.synthetic import synthesize_cohort
+from tests.support.models import train_exports
 
 
 def pytest_xdist_auto_num_workers():
@@ -51,6 +52,12 @@ def small_cohort(tmp_path_factory):
     directory = tmp_path_factory.mktemp("small-cohort")
     synthesize_cohort(directory, site_count=10, subject_count=2000)
     return directory
+
+
+@pytest.fixture(scope="session")
+def trained_exports(tmp_path_factory):
+    """Two read-only exports of the tasks of `tests.support.models`."""
+    return train_exports(tmp_path_factory.mktemp("trained-exports"))
 
 
 @pytest.fixture

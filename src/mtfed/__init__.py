@@ -69,17 +69,25 @@ def export_site_version(
 
 
 def load_model(
-    directory: str | Path, *, device: str = "auto", permitted_encoder: str | None = None
+    directory: str | Path,
+    *,
+    device: str = "auto",
+    permitted_encoder: str | None = None,
+    data_directory: str | Path | None = None,
 ) -> "Predictor":
     """Load and verify an exported version.
 
         predictions = mtfed.load_model("model").predict("meds", split="held_out")
 
     A custom encoder is imported only if `permitted_encoder` is its "package.module:factory".
+    `score` reads a patient's events by the rules and the code mapping of the MEDS `data_directory`. A site's
+    adapted export needs none, because it has its own.
     """
     from mtfed.model.inference.export import check_encoder_is_permitted, load_export
     from mtfed.model.inference.prediction import Predictor
 
     export = load_export(Path(directory))
     check_encoder_is_permitted(export, permitted_encoder)
-    return Predictor(export, device=device)
+    return Predictor(
+        export, device=device, data_directory=None if data_directory is None else Path(data_directory)
+    )

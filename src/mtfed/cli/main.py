@@ -21,6 +21,7 @@ from mtfed.cli import (
     history,
     load,
     model,
+    serving,
     simulation,
     site,
     status,
@@ -61,6 +62,7 @@ app.command("report")(evaluation.write_report)
 app.command("export")(history.export_version)
 app.command("evaluate")(model.evaluate_export)
 app.command("predict")(model.write_predictions)
+app.command("serve")(serving.serve_model)
 app.command("recalibrate")(model.recalibrate_export)
 
 

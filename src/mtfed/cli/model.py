@@ -1,7 +1,7 @@
 """`mtfed evaluate`, `mtfed predict` and `mtfed recalibrate`."""
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -21,7 +21,9 @@ from mtfed.cli.output import (
 )
 
 if TYPE_CHECKING:
+    from mtfed.model.comparison.confidence_intervals import Estimate
     from mtfed.model.inference.prediction import Predictor
+    from mtfed.model.inference.subgroups import SubgroupMetrics
 
 ModelArgument = Annotated[Path, typer.Argument(help="A directory written by `export` or `site export`.")]
 DataArgument = Annotated[Path, typer.Argument(help="A MEDS directory.", exists=True, file_okay=False)]
@@ -31,7 +33,15 @@ DeviceOption = Annotated[str, typer.Option(help="auto, cpu or a PyTorch device s
 EncoderOption = Annotated[
     str | None, typer.Option(help="The custom encoder that may be imported, as package.module:factory.")
 ]
-
+IndexOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--index",
+        help="Parquet with the subject_id and prediction_time of each row to score. "
+        "Default: the label files, or without labels each subject's last event.",
+        exists=True,
+    ),
+]
 RulesOption = Annotated[
     Path | None,
     typer.Option(
@@ -57,6 +67,14 @@ def evaluate_export(
     data_directory: DataArgument,
     tasks: TasksOption = None,
     split: SplitOption = None,
+    codes: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--by",
+            metavar="CODE[=50,75]",
+            help="Also score each group of this code's values, such as SEX or MEDS_BIRTH=50,75. Repeatable.",
+        ),
+    ] = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
     rules_path: RulesOption = None,
@@ -67,7 +85,9 @@ def evaluate_export(
     from mtfed.data.meds.reader import MedsReader
 
     with _open_predictor(model_directory, device, permit_encoder, rules_path) as predictor:
-        metrics = predictor.evaluate(data_directory, tasks=tasks or (), split=split)
+        metrics, subgroups = predictor.evaluate_subgroups(
+            data_directory, codes or (), tasks=tasks or (), split=split
+        )
     if split is None and TRAIN_SPLIT in MedsReader(data_directory).read_splits()["split"]:
         print_warning("the scores include the train split; if the model was trained on it, set --split")
     results = {
@@ -87,6 +107,7 @@ def evaluate_export(
                 "tasks": results,
                 "untrained_tasks": predictor.untrained_tasks,
             }
+            | ({"subgroups": subgroups} if subgroups else {})
         )
         return
     print_table(
@@ -103,6 +124,32 @@ def evaluate_export(
         ),
         title=f"Version {predictor.version}",
     )
+    for code, task_groups in subgroups.items():
+        for name, groups in task_groups.items():
+            _print_subgroups(f"{name} by {code}, with 95% intervals", groups)
+
+
+def _print_subgroups(title: str, groups: Mapping[str, "SubgroupMetrics"]) -> None:
+    keys = [key for key in METRIC_TITLES if any(key in group.metrics for group in groups.values())]
+    print_table(
+        ["Group", "Subjects", *(METRIC_TITLES[key] for key in keys)],
+        (
+            [
+                name,
+                group.subject_count,
+                *(format_estimate(group.metrics[key]) if key in group.metrics else None for key in keys),
+            ]
+            for name, group in groups.items()
+        ),
+        title=title,
+    )
+
+
+def format_estimate(estimate: "Estimate", number_format: str = ".3f") -> str:
+    value, lower, upper = (
+        format(number, number_format) for number in (estimate.value, estimate.lower, estimate.upper)
+    )
+    return f"{value} ({lower} to {upper})"
 
 
 def write_predictions(
@@ -111,15 +158,13 @@ def write_predictions(
     output_directory: OutputDirectoryOption,
     tasks: TasksOption = None,
     split: SplitOption = None,
-    index_path: Annotated[
-        Path | None,
+    index_path: IndexOption = None,
+    explained_count: Annotated[
+        int,
         typer.Option(
-            "--index",
-            help="Parquet with the subject_id and prediction_time of each row to score. "
-            "Default: the label files, or without labels each subject's last event.",
-            exists=True,
+            "--explain", metavar="N", min=0, help="Add the N codes that moved each prediction most."
         ),
-    ] = None,
+    ] = 0,
     threshold_texts: Annotated[
         list[str] | None,
         typer.Option(
@@ -137,10 +182,12 @@ def write_predictions(
     """Write an exported version's predictions for a MEDS dataset."""
     from mtfed.model.inference.prediction_files import check_thresholds
 
-    thresholds = dict(map(_parse_threshold, threshold_texts or ()))
+    thresholds = parse_thresholds(threshold_texts)
     with _open_predictor(model_directory, device, permit_encoder, rules_path) as predictor:
         check_thresholds(thresholds, predictor.binary_tasks)
-        predictions = predictor.predict(data_directory, tasks=tasks or (), split=split, index_path=index_path)
+        predictions = predictor.predict(
+            data_directory, tasks=tasks or (), split=split, index_path=index_path, explain=explained_count
+        )
         paths = predictor.write_predictions(predictions, output_directory, thresholds=thresholds)
     if as_json:
         print_json(
@@ -169,6 +216,10 @@ def write_predictions(
         print_line(
             f"{suspect_count:,} of them have is_input_suspect; the column input_warning has the cause."
         )
+
+
+def parse_thresholds(texts: list[str] | None) -> dict[str, float]:
+    return dict(map(_parse_threshold, texts or ()))
 
 
 def _parse_threshold(text: str) -> tuple[str, float]:

@@ -45,6 +45,7 @@ __all__ = [
     "load_dataset",
     "load_site_dataset",
     "load_unlabelled_dataset",
+    "open_reader",
 ]
 
 _ATTEMPT_COUNT = 3
@@ -86,17 +87,22 @@ def load_site_dataset(
         return _load_through_cache(source, cache_directory if uses_cache else None, is_preview=is_preview)
 
     dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)
-    from mtfed.data.rules.mapping import read_directory_mapping
-
-    rules = read_directory_rules(directory, rules_path)
     return replace(
         dataset,
         training=_add_label_units(dataset.training, directory),
-        rules=DataRules(
-            stated=rules.stated,
-            proposed=() if policy.isolates_subjects else rules.proposed,
-            mapping=read_directory_mapping(directory).list_records(),
-        ),
+        rules=read_site_rules(directory, rules_path, policy),
+    )
+
+
+def read_site_rules(directory: Path, rules_path: Path | None, policy: ReadPolicy) -> DataRules:
+    """Return the rules and the mapping by which `load_site_dataset` reads `directory`."""
+    from mtfed.data.rules.mapping import read_directory_mapping
+
+    rules = read_directory_rules(directory, rules_path)
+    return DataRules(
+        stated=rules.stated,
+        proposed=() if policy.isolates_subjects else rules.proposed,
+        mapping=read_directory_mapping(directory).list_records(),
     )
 
 
@@ -140,7 +146,7 @@ def load_dataset(
     def load_rows() -> Dataset:
         task_types = _select_task_types(directory, tasks, policy)
         return assemble_dataset(
-            _open_reader(directory, policy, rules),
+            open_reader(directory, policy, rules),
             features,
             task_types,
             split,
@@ -175,12 +181,12 @@ def load_unlabelled_dataset(
     return _load_by_stored_rules(
         directory,
         lambda: assemble_unlabelled_dataset(
-            _open_reader(directory, UNRESTRICTED, rules), features, index_path, split, observe_events
+            open_reader(directory, UNRESTRICTED, rules), features, index_path, split, observe_events
         ),
     )
 
 
-def _open_reader(directory: Path, policy: ReadPolicy, model_rules: DataRules | None) -> "MedsReader":
+def open_reader(directory: Path, policy: ReadPolicy, model_rules: DataRules | None) -> "MedsReader":
     from mtfed.data.legacy.site_rules import add_previous_reading
     from mtfed.data.meds.reader import MedsReader
 

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from mtfed.cli.model import METRIC_TITLES, TasksOption, print_warnings
+from mtfed.cli.model import METRIC_TITLES, TasksOption, format_estimate, print_warnings
 from mtfed.cli.output import (
     JsonOption,
     OutputDirectoryOption,
@@ -18,7 +18,7 @@ from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from mtfed.site.state import SiteState
 
 if TYPE_CHECKING:
-    from mtfed.model.comparison.confidence_intervals import Estimate
+    from mtfed.model.inference.export import Export
 
 TagOption = Annotated[
     str | None, typer.Option(help="Use the version that has this tag.", show_default="the site's version")
@@ -77,10 +77,12 @@ def export_version(
         print_warning(
             f"the site has installed version {installed.record.version}, but lacks its manifest so far"
         )
-    if manifest.stale_tasks:
-        print_warning(
-            f"these heads are stale in version {manifest.version}: {', '.join(manifest.stale_tasks)}"
-        )
+    warn_of_heads(export)
+
+
+def warn_of_heads(export: "Export") -> None:
+    if stale_tasks := export.manifest.stale_tasks:
+        print_warning(f"these heads are stale in version {export.manifest.version}: {', '.join(stale_tasks)}")
     if export.no_evidence_tasks:
         print_warning(f"these heads lack evidence: {', '.join(export.no_evidence_tasks)}")
 
@@ -123,9 +125,9 @@ def show_comparison(
             [
                 name,
                 METRIC_TITLES[key],
-                _format_estimate(metric.federation),
-                _format_estimate(metric.local),
-                _format_estimate(metric.difference, "+.3f"),
+                format_estimate(metric.federation),
+                format_estimate(metric.local),
+                format_estimate(metric.difference, "+.3f"),
             ]
             for name, task in comparison.tasks.items()
             for key, metric in task.metrics.items()
@@ -134,10 +136,3 @@ def show_comparison(
     )
     for name, task in comparison.tasks.items():
         print_line(f"{name} ({task.subject_count:,} subjects): {_VERDICT_TEXTS[task.verdict]}.")
-
-
-def _format_estimate(estimate: "Estimate", number_format: str = ".3f") -> str:
-    value, lower, upper = (
-        format(number, number_format) for number in (estimate.value, estimate.lower, estimate.upper)
-    )
-    return f"{value} ({lower} to {upper})"

@@ -3,6 +3,7 @@
 Each frame is sorted and appended to files, so memory does not grow with the event count.
 """
 
+import copy
 from collections.abc import Sequence
 
 import numpy as np
@@ -23,10 +24,19 @@ class EventTableBuilder:
     """Collects events in `files`. The table remains valid after those are closed."""
 
     def __init__(self, features: Sequence[FeatureSpec], files: EventFiles) -> None:
-        self._files = files
         self._is_birth = np.array([spec.code == BIRTH_CODE for spec in features], np.bool_)
         self._means = np.array([spec.mean for spec in features], np.float64)
         self._stds = np.array([spec.std for spec in features], np.float64)
+        self._start_table(files)
+
+    def create_sibling(self, files: EventFiles) -> "EventTableBuilder":
+        """Return a builder of another table, in a time that does not depend on the number of codes."""
+        builder = copy.copy(self)
+        EventTableBuilder._start_table(builder, files)
+        return builder
+
+    def _start_table(self, files: EventFiles) -> None:
+        self._files = files
         self._index_parts = [np.empty((3, 0), np.int64)]
         """Each has subject IDs, series starts and series stops."""
         if not files.count_items("event_offsets"):

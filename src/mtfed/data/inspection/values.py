@@ -1,9 +1,11 @@
 """Deciding whether a dataset's values have the schema's units."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
+import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from mtfed.data.inspection.findings import COHORT_SUBJECT_COUNT, MINIMUM_DEFECT_COUNT, Finding, format_codes
 from mtfed.data.inspection.profiling import DEFECT_FRACTION_LIMIT, Profile
@@ -30,7 +32,9 @@ def inspect_values(profile: Profile) -> Iterator[Finding]:
     sample = _select_unusual_series(profile, profile.series.filter(pl.col("value_count") > 0))
     for (index, unit), series in sample.sort(key).group_by(key, maintain_order=True):
         spec = profile.features[index]
-        if finding := _compare_stated_units(spec, unit or "", series):
+        if finding := _compare_stated_units(
+            spec, unit or "", (series["value_sum"] / series["value_count"]).to_numpy()
+        ):
             yield finding
         elif index not in profile.verified_indexes:
             yield from _inspect_range(spec, unit or "", series, profile.subjects.height)
@@ -110,29 +114,42 @@ def _inspect_mixed_units(profile: Profile) -> Iterator[Finding]:
         .filter(pl.col("unit").list.len() > 1)
     )
     for index, spellings in codes.sort("code_index").iter_rows():
-        spec = profile.features[index]
-        units = list(
-            {normalize_unit(unit): unit for unit in filter(None, map(get_stated_unit, spellings))}.values()
-        )
-        assert spec.mean is not None and spec.std is not None
-        is_equal = functools.partial(
-            is_equal_by_valence, spec.code, mean=None, reference_scaling=(spec.mean, spec.std)
-        )
-        if not (
-            spec.unit
-            or index in profile.verified_indexes
-            or all(is_equal(unit, units[0]) for unit in units[1:])
+        if index not in profile.verified_indexes and (
+            finding := _compare_mixed_units(profile.features[index], spellings)
         ):
-            yield Finding(
-                f"code {spec.code!r} has results in the units {format_codes(units)}; add a line with "
-                f"each unit and its factor to {MAPPING_FILE}, with factor 1 if the units are equal",
-                "wrong_unit",
-            )
+            yield finding
 
 
-def _compare_stated_units(spec: FeatureSpec, unit: str, series: pl.DataFrame) -> Finding | None:
+def describe_unit_conflict(spec: FeatureSpec, units: Sequence[str], *, is_verified: bool) -> str | None:
+    """Return why one subject's results in `units` are refused, if they are."""
+    if spec.mean is None:
+        return None
+    findings = [_compare_stated_units(spec, unit, np.empty(0)) for unit in units]
+    findings.append(None if is_verified else _compare_mixed_units(spec, units))
+    return next((finding.message for finding in findings if finding), None)
+
+
+def _compare_mixed_units(spec: FeatureSpec, spellings: Sequence[str]) -> Finding | None:
+    units = list(
+        {normalize_unit(unit): unit for unit in filter(None, map(get_stated_unit, spellings))}.values()
+    )
     assert spec.mean is not None and spec.std is not None
-    values, stated_unit = (series["value_sum"] / series["value_count"]).to_numpy(), get_stated_unit(unit)
+    is_equal = functools.partial(
+        is_equal_by_valence, spec.code, mean=None, reference_scaling=(spec.mean, spec.std)
+    )
+    if spec.unit or all(is_equal(unit, units[0]) for unit in units[1:]):
+        return None
+    return Finding(
+        f"code {spec.code!r} has results in the units {format_codes(units)}; add a line with "
+        f"each unit and its factor to {MAPPING_FILE}, with factor 1 if the units are equal",
+        "wrong_unit",
+    )
+
+
+def _compare_stated_units(spec: FeatureSpec, unit: str, values: NDArray[np.floating]) -> Finding | None:
+    """`values` has each subject's mean."""
+    assert spec.mean is not None and spec.std is not None
+    stated_unit = get_stated_unit(unit)
     if not (spec.unit and stated_unit) or _has_schema_unit(spec, unit):
         return None
     # A few subjects suffice if a valence of 2 would put most of them far outside of the schema's range.

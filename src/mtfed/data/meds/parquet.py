@@ -141,6 +141,13 @@ class ParquetReader:
     def get_zone(self, column: str) -> str | None:
         return getattr(self.column_types.get(column), "tz", None)
 
+    def select_columns(self, columns: Sequence[str], optional_columns: Sequence[str]) -> list[str]:
+        if missing := [name for name in columns if name not in self.column_types]:
+            raise DataError(
+                f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
+            )
+        return [*columns, *(name for name in optional_columns if name in self.column_types)]
+
     def iterate_batches(
         self, columns: Sequence[str], optional_columns: Sequence[str] = ()
     ) -> Iterator[pl.DataFrame]:
@@ -150,12 +157,7 @@ class ParquetReader:
         """
         if not self.row_count:
             return
-        if missing := [name for name in columns if name not in self.column_types]:
-            raise DataError(
-                f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
-            )
-        names = [*columns, *(name for name in optional_columns if name in self.column_types)]
-        row_count = 0
+        names, row_count = self.select_columns(columns, optional_columns), 0
         for batch in self._iterate_record_batches(
             [name for name in names if name not in self.partition_values]
         ):

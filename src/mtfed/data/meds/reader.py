@@ -98,17 +98,11 @@ class MedsReader:
     @functools.cached_property
     def rules(self) -> DataRules:
         """The rules in force under the policy, with what the files' types state about their zone."""
-        files, rules = self.event_files, self.stored_rules
+        files = self.event_files
         column_zones = sorted(set(filter(None, (file.get_zone("time") for file in files))))
-        zones = tuple(zone for zone in column_zones if zone != "UTC")
-        if self.policy.isolates_subjects:  # A proposal depends on the subjects.
-            rules = replace(rules, proposed=(Proposal(time_zones=zones or EXTREME_ZONES),))
-        elif zones:
-            rules = rules.add_proposal(Proposal(time_zones=zones))
         has_offsets = any(_count_facts(file, "utc_offset_seconds") for file in files)
-        if column_zones or has_offsets or _has_imported_offsets(self.directory):
-            rules = replace(rules, stated=replace(rules.stated, times_in_utc=True))
-        return rules
+        has_offsets = has_offsets or _has_imported_offsets(self.directory)
+        return add_zone_facts(self.stored_rules, column_zones, has_offsets=has_offsets, policy=self.policy)
 
     @functools.cached_property
     def zones(self) -> HospitalZones:
@@ -286,6 +280,20 @@ class MedsReader:
                     split = name.replace_strict(layout.SPLITS_BY_NAME, default=None)
                     for batch in file.iterate_batches(["subject_id", column]):
                         yield batch.unique().select("subject_id", split=split).drop_nulls()
+
+
+def add_zone_facts(
+    rules: DataRules, column_zones: Sequence[str], *, has_offsets: bool, policy: ReadPolicy = UNRESTRICTED
+) -> DataRules:
+    """Add what the zones of the events' column `time`, and their UTC offsets, state."""
+    zones = tuple(zone for zone in column_zones if zone != "UTC")
+    if policy.isolates_subjects:  # A proposal depends on the subjects.
+        rules = replace(rules, proposed=(Proposal(time_zones=zones or EXTREME_ZONES),))
+    elif zones:
+        rules = rules.add_proposal(Proposal(time_zones=zones))
+    if column_zones or has_offsets:
+        rules = replace(rules, stated=replace(rules.stated, times_in_utc=True))
+    return rules
 
 
 def _has_imported_offsets(directory: Path) -> bool:

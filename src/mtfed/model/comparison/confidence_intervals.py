@@ -1,5 +1,6 @@
-"""Paired confidence intervals of two models' metrics, from a bootstrap over subjects."""
+"""Confidence intervals of one model's metrics, or paired ones of two, from a bootstrap over subjects."""
 
+from collections.abc import Callable
 from typing import Literal
 
 import numpy as np
@@ -13,6 +14,7 @@ from mtfed.tasks.metrics import Values
 
 RESAMPLE_COUNT = 1000
 
+_MINIMUM_SUBJECT_COUNT = 10
 _QUANTILES = (0.025, 0.975)
 _METRIC_NAMES = ("auroc", "auprc", "r2", "mean_absolute_error")
 
@@ -53,7 +55,6 @@ def compare_outputs(
     report_progress: ProgressCallback = ignore_progress,
 ) -> TaskComparison:
     """Score both models on the same resamples, which keep each subject's correlated rows together."""
-    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
 
     def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
         """Return the fields of a `MetricComparison` for each metric. An undefined metric is NaN."""
@@ -64,15 +65,9 @@ def compare_outputs(
         scores = np.array([[getattr(result, name) for result in results] for name in _METRIC_NAMES], float)
         return np.column_stack([scores, scores[:, 0] - scores[:, 1]])
 
-    all_rows, generator, resamples = np.arange(len(labels)), np.random.default_rng(0), []
-    for index in range(RESAMPLE_COUNT):
-        counts = np.bincount(generator.integers(len(subjects), size=len(subjects)), minlength=len(subjects))
-        resamples.append(score_rows(all_rows.repeat(counts[subject_indexes])))
-        report_progress("Resampling subjects", index + 1, RESAMPLE_COUNT)
+    all_values, resamples = _resample_subjects(score_rows, subject_ids, report_progress)
     metrics = {}
-    for name, values, samples in zip(
-        _METRIC_NAMES, score_rows(all_rows), np.stack(resamples, axis=1), strict=True
-    ):
+    for name, values, samples in zip(_METRIC_NAMES, all_values, resamples, strict=True):
         if not np.isnan(values).any():
             lower, upper = np.nanquantile(samples, _QUANTILES, axis=0).tolist()
             metrics[name] = MetricComparison(*map(Estimate, values.tolist(), lower, upper))
@@ -83,5 +78,51 @@ def compare_outputs(
         difference = primary.difference
         verdict = "better" if difference.lower > 0 else "worse" if difference.upper < 0 else "inconclusive"
     return TaskComparison(
-        subject_count=len(subjects), row_count=len(labels), metrics=metrics, verdict=verdict
+        subject_count=len(np.unique(subject_ids)), row_count=len(labels), metrics=metrics, verdict=verdict
     )
+
+
+def estimate_metrics(
+    task_type: TaskType,
+    outputs: Values,
+    labels: Values,
+    subject_ids: NDArray[np.int64],
+    report_progress: ProgressCallback = ignore_progress,
+) -> dict[str, Estimate]:
+    """Return the metrics that are defined for these rows. Too few subjects in a class give only the means."""
+    names = [*_METRIC_NAMES, "mean_label", "mean_prediction"]
+    predictions = task_type.convert_outputs(outputs)
+
+    def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
+        result = task_type.compute_metrics(outputs[rows], labels[rows])
+        return np.array(
+            [
+                *(getattr(result, name) for name in _METRIC_NAMES),
+                labels[rows].mean(),
+                predictions[rows].mean(),
+            ],
+            float,
+        )
+
+    values, resamples = _resample_subjects(score_rows, subject_ids, report_progress)
+    is_sufficient = count_minority_subjects(task_type, labels, subject_ids) >= _MINIMUM_SUBJECT_COUNT
+    return {
+        name: Estimate(value, *np.nanquantile(samples, _QUANTILES).tolist())
+        for name, value, samples in zip(names, values.tolist(), resamples, strict=True)
+        if not np.isnan(value) and (is_sufficient or name not in _METRIC_NAMES)
+    }
+
+
+def _resample_subjects(
+    score_rows: Callable[[NDArray[np.intp]], NDArray[np.float64]],
+    subject_ids: NDArray[np.int64],
+    report_progress: ProgressCallback,
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the scores of all rows, and those of the resamples, whose index is the second one."""
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+    all_rows, generator, resamples = np.arange(len(subject_ids)), np.random.default_rng(0), []
+    for index in range(RESAMPLE_COUNT):
+        counts = np.bincount(generator.integers(len(subjects), size=len(subjects)), minlength=len(subjects))
+        resamples.append(score_rows(all_rows.repeat(counts[subject_indexes])))
+        report_progress("Resampling subjects", index + 1, RESAMPLE_COUNT)
+    return score_rows(all_rows), np.stack(resamples, axis=1)

@@ -60,7 +60,7 @@ from mtfed.storage.files import (
 
 _TENSORS_FILE_NAME = "model.safetensors"
 _TRAINING_STATE_FILE_NAME = "training_state.bin"
-_SUMMARY_FILE_NAME = "export.json"
+SUMMARY_FILE_NAME = "export.json"
 _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
 _RECALIBRATION_FILE_NAME = "recalibration.json"
@@ -257,7 +257,7 @@ def write_export(output_directory: Path, export: Export) -> None:
         _move_committed_files(output_directory)
         (staging_directory := temporary_path / "export").mkdir()
         _write_tensors(staging_directory / _TENSORS_FILE_NAME, tensors, mode=mode)
-        for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
+        for file_name, text in (documents | {SUMMARY_FILE_NAME: format_json(summary)}).items():
             write_atomically(staging_directory / file_name, text, mode=mode)
         replace_durably(staging_directory, output_directory / _COMMITTED_DIRECTORY_NAME)
         _move_committed_files(output_directory)
@@ -266,7 +266,7 @@ def write_export(output_directory: Path, export: Export) -> None:
 def _move_committed_files(directory: Path) -> None:
     """The notice comes before any changed head and is removed after it. The summary is moved last."""
     committed_directory = directory / _COMMITTED_DIRECTORY_NAME
-    if (summary_path := committed_directory / _SUMMARY_FILE_NAME).exists():
+    if (summary_path := committed_directory / SUMMARY_FILE_NAME).exists():
         names = [_TENSORS_FILE_NAME, *_read_json(summary_path, ExportSummary).file_hashes]
         if _PRIVATE_FILE_NAMES.intersection(names):
             names.append(_NOTICE_FILE_NAME)
@@ -276,7 +276,7 @@ def _move_committed_files(directory: Path) -> None:
         for name in sorted(_OPTIONAL_FILE_NAMES.difference(names), key=_NOTICE_FILE_NAME.__eq__):
             (directory / name).unlink(missing_ok=True)
         synchronize_path(directory)
-        replace_durably(summary_path, directory / _SUMMARY_FILE_NAME)
+        replace_durably(summary_path, directory / SUMMARY_FILE_NAME)
     remove_path(committed_directory)
 
 
@@ -304,7 +304,7 @@ def _list_inodes(directory: Path) -> dict[str, tuple[int, int]]:
     inodes = {}
     for name in (
         _TENSORS_FILE_NAME,
-        _SUMMARY_FILE_NAME,
+        SUMMARY_FILE_NAME,
         _MANIFEST_FILE_NAME,
         _DEFINITION_FILE_NAME,
         *_OPTIONAL_FILE_NAMES,
@@ -316,7 +316,7 @@ def _list_inodes(directory: Path) -> dict[str, tuple[int, int]]:
 
 
 def _read_export(find_file: Callable[[str], Path]) -> Export:
-    summary = _read_json(find_file(_SUMMARY_FILE_NAME), ExportSummary)
+    summary = _read_json(find_file(SUMMARY_FILE_NAME), ExportSummary)
     definition = _read_json(find_file(_DEFINITION_FILE_NAME), Definition)
     manifest = _read_json(find_file(_MANIFEST_FILE_NAME), Manifest)
     path = find_file(_TENSORS_FILE_NAME)

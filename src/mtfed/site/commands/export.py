@@ -3,8 +3,9 @@
 from dataclasses import replace
 from pathlib import Path
 
-from mtfed.data.dataset import SiteDataset, load_site_dataset
-from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.dataset import SiteDataset, load_site_dataset, read_site_rules
+from mtfed.data.legacy import resolve_directory
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.export import Export, write_export
 from mtfed.protocol.errors import DataError
@@ -33,17 +34,28 @@ def export_site_version(
     state = SiteState(state_directory)
     export = read_shared_export(state, tag=tag, is_offline=is_offline)
     if not is_shared:
-        configuration = state.read_configuration()
-        configuration.policy.check_encoder(export.definition)
-        dataset = _load_adaptation_dataset(state, configuration, export)
-        export = adapt_export(
-            replace(export, rules=dataset.rules),
-            dataset,
-            device=configuration.resources.device,
-            report_progress=report_progress,
-        )
+        export = adapt_site_export(state, export, report_progress)
     write_export(output_directory, export)
     return export
+
+
+def adapt_site_export(state: SiteState, export: Export, report_progress: ProgressCallback) -> Export:
+    """Return `export` with the site's rules, and with heads adapted to its data."""
+    configuration = state.read_configuration()
+    configuration.policy.check_encoder(export.definition)
+    dataset = _load_adaptation_dataset(state, configuration, export)
+    return adapt_export(
+        replace(export, rules=dataset.rules),
+        dataset,
+        device=configuration.resources.device,
+        report_progress=report_progress,
+    )
+
+
+def add_site_rules(state: SiteState, export: Export) -> Export:
+    """Return `export` with the rules and the mapping by which the site reads its events."""
+    directory = resolve_directory(state.read_configuration().data_directory)
+    return replace(export, rules=read_site_rules(directory, state.rules_path, UNRESTRICTED))
 
 
 def read_shared_export(state: SiteState, *, tag: str | None, is_offline: bool = False) -> Export:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from mtfed.codec import iterate_snapshot_parts
@@ -69,6 +70,9 @@ class VersionRetainer:
             self._tasks["tagged"] = asyncio.create_task(
                 _retry_operation(lambda: self._fetch_tagged_versions(tags))
             )
+        else:
+            with contextlib.suppress(OSError):
+                os.utime(self._state.tags_path)  # `mtfed serve` warns when the tags are unconfirmed for long.
 
     async def wait_for_tagged_versions(self, timeout_seconds: float) -> None:
         """Give the link to their download, for at most `timeout_seconds`."""

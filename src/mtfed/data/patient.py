@@ -1,0 +1,193 @@
+"""Reading one patient's events from memory, by the rules that read a directory."""
+
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+import numpy as np
+import polars as pl
+
+from mtfed.data.features.event_files import EventFiles
+from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.features.extraction import EventTableBuilder
+from mtfed.data.features.sparse_rows import SparseRows
+from mtfed.data.inspection.findings import format_codes
+from mtfed.data.inspection.values import describe_unit_conflict
+from mtfed.data.labels.rows import Timelines
+from mtfed.data.meds.events import TimeZoneCheck, iterate_file_events
+from mtfed.data.meds.frames import FrameReader
+from mtfed.data.meds.identifiers import map_identifier
+from mtfed.data.meds.reader import add_zone_facts
+from mtfed.data.rules import calendar
+from mtfed.data.rules.arrays import Strings, create_series
+from mtfed.data.rules.codes import CodeMatcher
+from mtfed.data.rules.event_times import NO_TIME, PLACEHOLDER
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.normalization import STORED_SCHEMA, ReadRules, annotate_events
+from mtfed.data.rules.records import DataRules
+from mtfed.data.rules.zones import HospitalZones
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError, DataMismatchError
+
+MAXIMUM_EVENT_COUNT = 1_000_000
+MODIFIER_COLUMN = "modifier"
+_DEFECT_TEXTS = {PLACEHOLDER: "a placeholder date", NO_TIME: "no time"}
+
+
+@dataclass(frozen=True)
+class StoredPatient:
+    original_id: str
+    events: pl.DataFrame
+    """`time`, `code`, `numeric_value`, and any other columns of `STORED_SCHEMA`."""
+    prediction_time: datetime
+    zone: str | None = None
+    """That of the source's times."""
+
+    @property
+    def has_offsets(self) -> bool:
+        return "utc_offset_seconds" in self.events and self.events["utc_offset_seconds"].count() > 0
+
+
+@dataclass(frozen=True)
+class Patient:
+    row: pl.DataFrame
+    """`subject_id`, `original_subject_id` and `prediction_time`."""
+    features: SparseRows
+    events: pl.DataFrame
+    """A result of `annotate_events`."""
+    warnings: list[str]
+
+
+class PatientReader:
+    """Keep it between patients, in one thread at a time."""
+
+    def __init__(
+        self,
+        features: Sequence[FeatureSpec],
+        rules: DataRules,
+        mapping: CodeMapping,
+        modifier_columns: Sequence[str] = (),
+    ) -> None:
+        self._features, self._rules, self._mapping = features, rules, mapping
+        self._modifier_columns = modifier_columns
+        self._verified_indexes = set(
+            map(CodeMatcher(features).find_index, mapping.list_verified_codes(has_times=False))
+        )
+        self._batch = max((item.batch for item in rules.proposed), default=0)
+        """Rows without their own are read like the newest import, or else like another tool's."""
+        with EventFiles.create_temporary() as files:
+            self._builder = EventTableBuilder(features, files)
+        self._compile_rules = functools.lru_cache(8)(self._create_read_rules)
+        self._describe_units = functools.lru_cache(2**16)(self._find_unit_conflict)
+
+    def convert_events(self, events: pl.DataFrame, prediction_time: datetime) -> StoredPatient:
+        """`events` have the columns of a MEDS event file. Their `subject_id` is optional, and may be text."""
+        original_id = _identify_subject(events)
+        if not isinstance(prediction_time, datetime):
+            raise DataError(f"prediction_time is {prediction_time!r}, but must be a datetime")
+        file, zone_check = FrameReader(_set_subject(events, 0)), TimeZoneCheck()
+        ignored_columns = self._rules.stated.ignored_columns
+        frames = list(iterate_file_events(file, zone_check, self._modifier_columns, ignored_columns))
+        stored = frames[0] if frames else STORED_SCHEMA.to_frame()
+        patient = StoredPatient(original_id, stored, prediction_time, file.get_zone("time"))
+        if zone_check.has_zone or not (patient.has_offsets or self._rules.stated.times_in_utc):
+            zone_check.observe_column("prediction_time", has_zone=prediction_time.tzinfo is not None)
+        return patient
+
+    def read_patient(self, patient: StoredPatient) -> Patient:
+        original_id, prediction_time = patient.original_id.strip(), patient.prediction_time
+        try:
+            subject_id = map_identifier(original_id)
+            if prediction_time.tzinfo is not None:
+                prediction_time = prediction_time.astimezone(UTC).replace(tzinfo=None)
+        except ValueError as error:
+            raise DataError(f"subject_id {original_id!r} {error}") from error
+        except OverflowError as error:
+            raise DataError(f"prediction_time is {prediction_time}, which is out of range") from error
+        stored, rules = (
+            _set_subject(patient.events, subject_id),
+            self._compile_rules(patient.zone, patient.has_offsets),
+        )
+        subject_ids, times = np.array([subject_id]), np.array([prediction_time], "M8[us]")
+        if calendar.is_maximum_date(times)[0]:
+            raise DataError(f"prediction_time is {prediction_time}, which is a placeholder for no time")
+        row = pl.DataFrame(
+            [
+                pl.Series("subject_id", subject_ids),
+                pl.Series("original_subject_id", [original_id]),
+                create_series("prediction_time", times),
+            ]
+        )
+        if self._batch and "batch" not in stored:
+            stored = stored.with_columns(pl.Series("batch", np.full(stored.height, self._batch, np.int32)))
+        events = versions = annotate_events(stored, rules, row, keeps_versions=True)
+        has_code = ~np.isnan(versions["code_index"].to_numpy())
+        is_feature = has_code & Strings.from_frame(versions, "defect").map_values(
+            lambda defect: defect is None
+        )
+        selected = versions[np.flatnonzero(is_feature)] if not is_feature.all() else versions
+        if versions["superseded_time"].count():
+            events, timelines = (
+                versions.filter(pl.col("superseded_time").is_null()),
+                Timelines(row, HospitalZones(), ~subject_id),
+            )
+            selected = timelines.assign_events(selected)
+            subject_ids = np.array(timelines.list_moved_rows()["timeline_id"].to_list() or [subject_id])
+        self._check_units(selected)
+        with EventFiles.create_temporary() as files:
+            builder = self._builder.create_sibling(files)
+            builder.add_events(selected)
+            features = EventFeatures(builder.build_table(), subject_ids, times).gather_rows(slice(None))
+        ignored = versions.filter(has_code & ~is_feature) if (has_code & ~is_feature).any() else None
+        return Patient(row, features, events, [] if ignored is None else _describe_ignored_events(ignored))
+
+    def _create_read_rules(self, zone: str | None, has_offsets: bool) -> ReadRules:
+        rules = add_zone_facts(self._rules, [zone] if zone else [], has_offsets=has_offsets)
+        return ReadRules(rules, self._mapping, self._features)
+
+    def _check_units(self, events: pl.DataFrame) -> None:
+        if not events["unit"].count():
+            return
+        units, has_value = Strings.from_frame(events, "unit"), ~np.isnan(events["numeric_value"].to_numpy())
+        keys = np.unique(
+            events["code_index"].to_numpy()[has_value].astype(np.intp) * len(units.values)
+            + units.indexes[has_value]
+        )
+        spellings: dict[int, tuple[str, ...]] = {}
+        for code_index, unit_index in zip(
+            *(part.tolist() for part in np.divmod(keys, len(units.values))), strict=True
+        ):
+            if unit := units.values[unit_index]:
+                spellings[code_index] = (*spellings.get(code_index, ()), unit)
+        if messages := list(filter(None, map(self._describe_units, spellings, spellings.values()))):
+            raise DataMismatchError("wrong_unit", f"the events do not fit the schema: {'. '.join(messages)}")
+
+    def _find_unit_conflict(self, code_index: int, units: tuple[str, ...]) -> str | None:
+        is_verified = code_index in self._verified_indexes
+        return describe_unit_conflict(self._features[code_index], sorted(units), is_verified=is_verified)
+
+
+def _identify_subject(events: pl.DataFrame) -> str:
+    if not isinstance(events, pl.DataFrame):
+        raise DataError(f"events is a {type(events).__name__}, but must be a Polars DataFrame")
+    if events.height > MAXIMUM_EVENT_COUNT:
+        raise DataError(f"events has {events.height:,} rows; the limit is {MAXIMUM_EVENT_COUNT:,}")
+    if "subject_id" not in events or not events.height:
+        return "0"
+    if (count := events["subject_id"].n_unique()) > 1:
+        raise DataError(f"events has {count:,} values of subject_id, but must be one patient's; use predict")
+    return str(events["subject_id"][0] or 0)
+
+
+def _set_subject(events: pl.DataFrame, subject_id: int) -> pl.DataFrame:
+    columns = [column for column in events.get_columns() if column.name != "subject_id"]
+    return pl.DataFrame([pl.Series("subject_id", np.full(events.height, subject_id)), *columns])
+
+
+def _describe_ignored_events(events: pl.DataFrame) -> list[str]:
+    return [
+        f"events of {format_codes(sorted(codes))} are ignored, because they have {text}"
+        for defect, text in _DEFECT_TEXTS.items()
+        if (codes := events.filter(defect=defect)["code"].unique().to_list())
+    ]

@@ -1,0 +1,85 @@
+"""The rows and columns of predictions.parquet, which `score` returns too."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import polars as pl
+
+from mtfed.codec import Vector
+from mtfed.data.labels.rows import ROW_KEY
+from mtfed.data.rules.arrays import create_series
+from mtfed.model.inference.export import Export
+from mtfed.protocol.learning import TaskSettings
+from mtfed.tasks import create_task_type
+from mtfed.tasks.statistics import Doubles
+
+_ORDER = (
+    "subject_id",
+    "original_subject_id",
+    "prediction_time",
+    "task",
+    "prediction",
+    "label",
+    "is_stale",
+    "lacks_evidence",
+    "has_events",
+    "is_input_suspect",
+    "input_warning",
+    "version",
+    "model_hash",
+    "is_recalibrated",
+    "explanation",
+)
+
+
+class PredictionTable:
+    """Each of `tasks` has one prediction for each row."""
+
+    def __init__(self, export: Export, tasks: Mapping[str, TaskSettings]) -> None:
+        self.tasks = tasks
+        self._task_types = {name: create_task_type(settings) for name, settings in tasks.items()}
+        heads = {
+            "task": list(tasks),
+            "is_stale": [export.manifest.heads[name].state == "stale" for name in tasks],
+            "lacks_evidence": [name in export.no_evidence_tasks for name in tasks],
+            "version": export.manifest.version,
+            "model_hash": export.model_hash,
+        }
+        if export.recalibrations:
+            heads["is_recalibrated"] = [name in export.recalibrations for name in tasks]
+        self._heads = pl.DataFrame(heads, schema_overrides={"version": pl.Int64}).get_columns()
+
+    def convert_outputs(self, outputs: Vector) -> Doubles:
+        """Map `[row_count, output_count]` to probabilities, or to values in the labels' units."""
+        columns = zip(self._task_types.values(), outputs.T, strict=True)
+        return np.column_stack([task_type.convert_outputs(column) for task_type, column in columns])
+
+    def create_frame(
+        self,
+        row_columns: list[pl.Series],
+        predictions: Doubles,
+        labels: Mapping[str, Vector],
+        explanation: pl.Series | None,
+    ) -> pl.DataFrame:
+        """Return the rows of the first task, then those of the next."""
+        row_count, column_count = predictions.shape
+        row_indexes = pl.Series(np.tile(np.arange(row_count, dtype=np.uint32), column_count))
+        head_indexes = pl.Series(np.repeat(np.arange(column_count, dtype=np.uint32), row_count))
+        unknown = np.full(row_count, np.nan, np.float32)
+        columns = [
+            *(column[row_indexes] for column in row_columns),
+            *(column[head_indexes] for column in self._heads),
+            pl.Series("prediction", predictions.T.astype(np.float32).ravel()),
+            create_series("label", np.concatenate([labels.get(name, unknown) for name in self.tasks])),
+            *([] if explanation is None else [explanation]),
+        ]
+        frame = pl.DataFrame(sorted(columns, key=lambda column: _ORDER.index(column.name)))
+        return frame if row_count == 1 else _remove_repeated_rows(frame)
+
+
+def _remove_repeated_rows(predictions: pl.DataFrame) -> pl.DataFrame:
+    """Keep a task's own row where another task has a date for its 00:00 UTC, or the reverse."""
+    key, has_label = pl.struct("task", *ROW_KEY).rle_id(), pl.col("label").is_not_null()
+    if not predictions.height or predictions.select(key.max() + 1 == pl.len()).item():
+        return predictions
+    return predictions.filter(has_label | (key.is_first_distinct() & ~has_label.any().over(key)))

@@ -1,0 +1,99 @@
+"""`mtfed site monitor`: whether the last window's inputs and predictions are like the earlier ones'."""
+
+from collections.abc import Iterator, Mapping
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.dataset import open_reader
+from mtfed.data.legacy import resolve_directory
+from mtfed.data.read_policy import UNRESTRICTED
+from mtfed.model.inference.export import SUMMARY_FILE_NAME, Export, load_export
+from mtfed.model.inference.input_drift import InputChanges, compare_inputs, find_last_time, select_window
+from mtfed.model.inference.prediction import Predictor
+from mtfed.model.inference.prediction_drift import PredictionChanges, compare_predictions, describe_changes
+from mtfed.model.inference.prediction_files import check_thresholds
+from mtfed.protocol.base import Struct
+from mtfed.protocol.errors import DataMismatchError
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.site.commands.deployment import get_export_directory
+from mtfed.site.commands.export import add_site_rules, read_shared_export
+from mtfed.site.state import SiteState
+
+
+class MonitoringReport(Struct, frozen=True, kw_only=True):
+    version: int
+    model_hash: str
+    start_time: datetime
+    end_time: datetime
+    findings: list[str]
+    inputs: InputChanges
+    tasks: dict[str, PredictionChanges]
+
+
+def read_monitored_export(state: SiteState, tag: str | None, *, is_offline: bool) -> Export:
+    """Return the export that is served for `tag`, or else the federation's version.
+
+    A new adaptation would be fitted to the recent labels too, and so hide a miscalibration.
+    """
+    if tag is not None:
+        directories = (get_export_directory(state, tag, name) for name in ("approved", "adapted", "shared"))
+        if paths := [path for directory in directories if (path := directory / SUMMARY_FILE_NAME).exists()]:
+            return load_export(max(paths, key=lambda path: path.stat().st_mtime).parent)
+    return add_site_rules(state, read_shared_export(state, tag=tag, is_offline=is_offline))
+
+
+def monitor_model(
+    state: SiteState,
+    export: Export,
+    *,
+    window: timedelta,
+    end_time: datetime | None = None,
+    thresholds: Mapping[str, float] = {},
+    index_path: Path | None = None,
+    report_progress: ProgressCallback = ignore_progress,
+) -> MonitoringReport:
+    """A binary task without one of `thresholds` alerts from its earlier rows' mean prediction."""
+    configuration = state.read_configuration()
+    configuration.policy.check_encoder(export.definition)
+    predictor = Predictor(export, device=configuration.resources.device, report_progress=report_progress)
+    check_thresholds(thresholds, predictor.binary_tasks)
+    reader = open_reader(resolve_directory(configuration.data_directory), UNRESTRICTED, export.rules)
+    end_time = end_time or find_last_time(reader)
+    inputs = compare_inputs(reader, export.definition.features, end_time, window)
+    findings, tasks = list(_describe_input_changes(inputs)), {}
+    names = [name for name in predictor.select_trained_tasks(()) if configuration.policy.allows_task(name)]
+    try:
+        predictions = predictor.predict(configuration.data_directory, tasks=names, index_path=index_path)
+    except DataMismatchError as error:
+        findings.append(f"no row can be scored: {error}")
+    else:
+        rows = predictions.with_columns(select_window(pl.col("prediction_time"), end_time, window))
+        for (task,), task_rows in rows.drop_nulls("window").group_by("task", maintain_order=True):
+            label_std = None if task in predictor.binary_tasks else predictor.tasks[task].std
+            tasks[task] = compare_predictions(
+                task_rows, thresholds.get(task), is_probability=label_std is None
+            )
+            findings += (f"task {task}: {text}" for text in describe_changes(tasks[task], label_std))
+    return MonitoringReport(
+        version=predictor.version,
+        model_hash=predictor.model_hash,
+        start_time=end_time - window,
+        end_time=end_time,
+        findings=findings,
+        inputs=inputs,
+        tasks=tasks,
+    )
+
+
+def _describe_input_changes(inputs: InputChanges) -> Iterator[str]:
+    for item in inputs.missing_codes:
+        yield f"code {item.code}: {item.recent:.1%} of the subjects have it, down from {item.earlier:.1%}"
+    for item in inputs.new_codes:
+        yield (
+            f"code {item.code}, which the model does not read: "
+            f"{item.recent:.1%} of the subjects have it, up from {item.earlier:.1%}"
+        )
+    for item in inputs.drifting_codes:
+        yield f"code {item.code}: the mean value has changed from {item.earlier:.4g} to {item.recent:.4g}"

@@ -1,0 +1,94 @@
+"""`mtfed serve --tag` and `mtfed site approve`, beside a running site and its coordinator."""
+
+import asyncio
+import json
+import os
+
+import pytest
+
+import mtfed
+from mtfed.protocol.errors import ConfigurationError
+from tests.serving.servers import list_predictions, run_server
+from tests.site.conftest import start_federation as start_federation
+from tests.site.federation import cancel_task, wait_until
+from tests.site.test_export import wait_for_retention
+from tests.support.commands import invoke_successfully
+from tests.support.models import read_subject_events
+
+
+@pytest.fixture
+async def site(start_federation):
+    """Return the federation, which has three versions and no tag, and the state of its running site."""
+    federation = await start_federation(last_version=3)
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    await wait_for_retention(state, "installed", 3)
+    return federation, state
+
+
+def create_request(federation):
+    events = read_subject_events(federation.directory / "alpha-data")[0]
+    return {"prediction_time": "2024-01-02T00:00:00", "events": events.to_dicts()}
+
+
+async def predict_with_site_export(federation, state):
+    directory = federation.directory / "export"
+    await asyncio.to_thread(mtfed.export_site_version, state.directory, directory, tag="clinical")
+    rows = mtfed.load_model(directory).predict(federation.directory / "alpha-data").filter(subject_id=0)
+    return pytest.approx(rows["prediction"].to_list(), rel=1e-5)
+
+
+async def test_the_server_follows_the_tag_under_load_and_needs_no_coordinator(site, tmp_path):
+    (federation, state), expected = site, {}
+    request, options = create_request(federation), ("--tag", "clinical", "--state-directory", state.directory)
+    async with run_server(tmp_path / "log", *options) as server:
+        await server.wait_for_warning("knows no tag 'clinical'")
+        assert (await server.send_request("/v1/score", request))[0] == 503
+        assert (await server.send_request("/readyz"))[0] == 503
+        await federation.admin.set_tag("clinical", 2)
+        await server.wait_for_version(2)
+        expected[2] = await predict_with_site_export(federation, state)
+        async with server.apply_load([request]) as answers:
+            await federation.admin.set_tag("clinical", 3, allows_move=True)
+            await wait_until(lambda: answers and answers[-1][1]["version"] == 3)
+        expected[3] = await predict_with_site_export(federation, state)
+    assert {answer["version"] for _, answer in answers} == {2, 3}
+    assert all(list_predictions(answer) == expected[answer["version"]] for _, answer in answers)
+
+    await federation.stop_site(state)
+    await cancel_task(federation.replica_task)
+    os.utime(state.tags_path, (86_400, 86_400))
+    async with run_server(tmp_path / "log", *options) as server:
+        await server.wait_for_version(3)
+        answer = await server.score_patient(request)
+    assert list_predictions(answer) == expected[3]
+    assert "has not heard from the coordinator since 1970-01-02" in answer["warnings"][0]
+
+
+async def test_only_an_approved_version_is_served(site, tmp_path):
+    federation, state = site
+    request, options = create_request(federation), ("--tag", "clinical", "--state-directory", state.directory)
+
+    async def approve_version(version):
+        await wait_for_retention(state, "tagged", (await federation.admin.get_tags())["clinical"])
+        arguments = ("site", "approve", *options, "--version", version, "--reason", f"Review {version}")
+        await asyncio.to_thread(invoke_successfully, *arguments)
+
+    await federation.admin.set_tag("clinical", 2)
+    async with run_server(tmp_path / "log", *options, "--require-approval") as server:
+        await server.wait_for_warning("run `mtfed site approve`")
+        await approve_version(2)
+        await server.wait_for_version(2)
+        await federation.admin.set_tag("clinical", 3, allows_move=True)
+        await server.wait_for_warning("now names version 3, which awaits")
+        with pytest.raises(ConfigurationError, match="names version 3, not 2"):
+            await approve_version(2)
+        assert (await server.score_patient(request))["version"] == 2
+        await approve_version(3)
+        await server.wait_for_version(3)
+        answer = await server.score_patient(request)
+    assert list_predictions(answer) == await predict_with_site_export(federation, state)
+    assert answer["warnings"] == []
+    records = list(map(json.loads, (state.directory / "serving/approvals.jsonl").read_text().splitlines()))
+    assert [(record["version"], record["reason"]) for record in records] == [(2, "Review 2"), (3, "Review 3")]
+    assert records[-1]["model_hash"] == answer["model_hash"]

@@ -1,0 +1,88 @@
+"""`mtfed site monitor`, on a year of admissions whose last month has one defect."""
+
+import asyncio
+import json
+from datetime import datetime, timedelta
+
+import numpy as np
+import polars as pl
+import pytest
+
+from mtfed.protocol.errors import DataError
+from tests.data.samples import create_labels, write_meds
+from tests.site.federation import CODES, TASKS
+from tests.site.test_export import wait_for_retention
+from tests.support.commands import invoke_command
+
+SUBJECT_COUNT, RECENT_COUNT = 4680, 360
+END_TIME = datetime(2024, 6, 1)
+IS_RECENT, CODE, VALUE = pl.col("subject_id") < RECENT_COUNT, pl.col("code"), pl.col("numeric_value")
+
+
+def write_admissions(directory, *, seed=0, recent_logit=-1.0, **columns):
+    """A subject arrives every two hours. `columns` replace those of the last 30 days' events."""
+    generator = np.random.default_rng(seed)
+    times = [END_TIME - timedelta(hours=2 * index) for index in range(SUBJECT_COUNT)]
+    values = generator.normal(size=(SUBJECT_COUNT, len(CODES)))
+    logits = values.sum(axis=1) + np.where(np.arange(SUBJECT_COUNT) < RECENT_COUNT, recent_logit, -1)
+    labels = (generator.logistic(size=SUBJECT_COUNT) < logits).tolist()
+    events = pl.DataFrame(
+        {
+            "subject_id": range(SUBJECT_COUNT),
+            "time": times,
+            "code": [CODES] * SUBJECT_COUNT,
+            "numeric_value": values.tolist(),
+        }
+    ).explode("code", "numeric_value", empty_as_null=False)
+    events = events.with_columns(
+        pl.when(IS_RECENT).then(value).otherwise(name).alias(name) for name, value in columns.items()
+    )
+    rows = create_labels(list(zip(range(SUBJECT_COUNT), times, labels, strict=True)))
+    write_meds(directory, events, dict.fromkeys(TASKS, rows))
+
+
+async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp_path):
+    async def run_monitor(*options, **changes):
+        await asyncio.to_thread(write_admissions, tmp_path / "alpha-data", **changes)
+        return await asyncio.to_thread(
+            invoke_command, "site", "monitor", "--state-directory", state.directory, *options
+        )
+
+    async def list_findings(*options, **changes):
+        result = await run_monitor("--json", *options, **changes)
+        findings = json.loads(result.stdout)["findings"]
+        assert result.exit_code == (3 if findings else 0)
+        return "\n".join(findings)
+
+    write_admissions(tmp_path / "alpha-data")
+    federation = await start_federation(last_version=6)
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    await wait_for_retention(state, "installed", 6)
+    await federation.stop_site(state)
+    request_count = len(federation.proxy.exchanges)
+
+    for seed in range(1, 6):
+        assert not await list_findings(seed=seed)
+    renamed = await list_findings(code=CODE.replace("lactate", "lactate_poc"))
+    assert "code lactate: 0.0% of the subjects have it, down from 100.0%" in renamed
+    assert "code lactate_poc, which the model does not read:" in renamed
+    shifted = VALUE + 2 * (CODE == "creatinine")
+    findings = await list_findings("--threshold", "sepsis=0.5", numeric_value=shifted)
+    for text in (
+        "code creatinine: the mean value",
+        "task sepsis: the mean prediction has",
+        "task sepsis: the alert rate",
+    ):
+        assert text in findings
+    assert "heart_rate" not in findings
+    assert not await list_findings("--until", "2024-05-02", numeric_value=shifted)
+    findings = await list_findings(recent_logit=1.0)
+    assert [line.count("where the mean label is") for line in findings.splitlines()] == [1, 1]
+
+    result = await run_monitor("--window", "4w", recent_logit=1.0)
+    assert "2024-05-04 00:00 to 2024-06-01 00:00" in result.stdout and "Findings: 2." in result.stdout
+    assert (await run_monitor("--window", "30")).exit_code == 2
+    with pytest.raises(DataError, match="change --window or --until"):
+        await run_monitor("--window", "6h")
+    assert len(federation.proxy.exchanges) == request_count
