@@ -43,8 +43,7 @@ def test_the_derived_files_are_meds_and_have_each_subject_once(tmp_path):
         tables = [read_shard(path).rows for path in paths]
         assert sum(table["subject_id"].n_unique() for table in tables) == 45
         assert pl.concat(tables)["time_kind"].to_list() == ["date"] * 60
-        added = [pl.read_parquet(path) for path in tmp_path.glob(f"batches/*/added/{name}/*")]
-        assert sum(table.height for table in added) == 60
+    assert pl.read_parquet(tmp_path / "batches/*/added/labels/death/*").height == 60
     events = pl.read_parquet(tmp_path / "data").filter(subject_id=2)
     ends = [START + timedelta(days=days, microseconds=-1) for days in (2, 3)]
     assert events.select("time", "batch", "ward").rows() == [(ends[0], 1, "ICU"), (ends[1], 2, "ICU")]

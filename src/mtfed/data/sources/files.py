@@ -13,8 +13,8 @@ from mtfed.data.sources.cells import ValueParser, record_remark
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import OffsetCheck, TimeParser
 from mtfed.data.sources.truncation import TruncationCheck
-from mtfed.data.store.batch_writer import write_scratch_file
 from mtfed.data.store.batches import SourceRecord
+from mtfed.data.store.scratch import ScratchFile
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.runtime.progress import ProgressCallback
 
@@ -46,7 +46,7 @@ class ImportedFile:
         context.files.append(self)
         self.summary = FileSummary(path)
         self.identifiers = _IDENTIFIER_SCHEMA.to_frame()
-        self._paths: list[Path] = []
+        self._frames: list[ScratchFile] = []
 
     def stage_frame(self, frame: pl.DataFrame) -> None:
         self.summary.imported_row_count += frame.height
@@ -54,24 +54,25 @@ class ImportedFile:
         self.identifiers = self.identifiers.vstack(added)
         if self.identifiers.n_chunks() > 64:  # Deduplicating after each frame would take quadratic time.
             self.identifiers = self.identifiers.unique().rechunk()
-        self._paths.append(
-            self._context.scratch_directory / f"source_{self.index}_{len(self._paths)}.parquet"
-        )
-        write_scratch_file(self._paths[-1], frame.drop("subject_id"))
+        path = self._context.scratch_directory / f"source_{self.index}_{len(self._frames)}.parquet"
+        self._frames.append(ScratchFile(path, frame.drop("subject_id")))
 
     def iterate_frames(self) -> Iterator[pl.DataFrame]:
         """Yield the staged frames with their final `subject_id`, and without the erased subjects."""
         subject_ids = self._context.subject_ids
-        for path in self._paths:
-            frame = pl.read_parquet(path.read_bytes())
+        for frame in map(ScratchFile.read_rows, self._frames):
             used = subject_ids.join(frame.select(pl.col("identifier").unique()), "identifier", "semi")
-            yield frame.join(used, "identifier", maintain_order="left")
+            ids = frame.select("identifier").join(used, "identifier", "left", maintain_order="left")[
+                "subject_id"
+            ]
+            frame = frame.with_columns(ids)
+            yield frame.drop_nulls("subject_id") if ids.has_nulls() else frame
 
     def skip_erased_subjects(self) -> None:
         """Count the rows of the subjects that have no final `subject_id`."""
         erased = self.identifiers.join(self._context.subject_ids, "identifier", "anti")
-        for path in self._paths if erased.height else ():
-            rows = pl.read_parquet(path.read_bytes(), columns=["identifier", "line"])
+        for file in self._frames if erased.height else ():
+            rows = file.scan_rows().select("identifier", "line").collect()
             rows = rows.join(erased, "identifier", "semi").with_columns(example=pl.lit(""))
             record_remark(self.summary, "skipped: the patient was erased", rows, "example")
             self.summary.imported_row_count -= rows.height

@@ -1,7 +1,6 @@
 """Reading a CSV or Parquet table as frames of text cells, so that one parser serves both."""
 
 import contextlib
-import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,6 +13,7 @@ from pyarrow import parquet
 from mtfed.data.importing.records import ImportOptions
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.rules.zones import compute_offsets, format_offset
+from mtfed.data.sources.csv.frames import iterate_cell_frames
 from mtfed.data.sources.csv.table import (
     CsvTable,
     MissingColumnError,
@@ -76,20 +76,10 @@ class _CsvSource(SourceTable):
         self.csv, self._table, self._file = table, table, file
 
     def iterate_frames(self, indexes: Sequence[int], other_indexes: Sequence[int]) -> Iterator[pl.DataFrame]:
-        table, used_indexes = self._table, (*indexes, *other_indexes)
-        lines: list[int] = []
-        cells: list[str] = []
-        for line_numbers, rows in itertools.chain(table.iterate_blocks(indexes), [((), [])]):
-            lines += line_numbers
-            cells += itertools.chain.from_iterable(rows)
-            if lines and (not rows or len(lines) >= _count_batch_rows(table.width)):
-                columns = {str(index): cells[index :: table.width] for index in used_indexes}
-                frame = pl.DataFrame({"line": lines, **columns})
-                lines, cells = [], []
-                frame = self._remove_empty_rows(frame, indexes)
-                yield frame.remove(
-                    pl.all_horizontal(pl.col(str(index)) == self.header[index] for index in indexes)
-                )
+        is_header = pl.all_horizontal(pl.col(str(index)) == self.header[index] for index in indexes)
+        row_count = _count_batch_rows(self._table.width)
+        for frame in iterate_cell_frames(self._table, indexes, other_indexes, row_count):
+            yield self._remove_empty_rows(frame, indexes).remove(is_header)
 
     def measure_progress(self) -> tuple[int, int] | None:
         return (self._file.tell(), self.path.stat().st_size) if self._file.seekable() else None

@@ -1,7 +1,5 @@
 """Writing a batch, and applying it to the MEDS files. Memory holds one group of shards."""
 
-import io
-import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -15,6 +13,7 @@ from mtfed.data.meds_writer import write_table
 from mtfed.data.store import batches
 from mtfed.data.store.batches import ChangeCounts
 from mtfed.data.store.facts import EventSource, complete_event_rows
+from mtfed.data.store.scratch import ScratchFile, gather_rows, restore_columns
 from mtfed.data.store.shards import (
     Shard,
     ShardSet,
@@ -27,10 +26,9 @@ from mtfed.data.store.shards import (
 from mtfed.data.store.updates import Update
 from mtfed.protocol.base import format_json
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.storage.files import translate_write_errors
 
 GROUP_ROW_COUNT = 2_000_000
-_SPOOL_ROW_GROUP_SIZE = 16_384
+_MAXIMUM_SCAN_COUNT = 4
 _THREAD_COUNT = 4
 _SOURCE_LABEL_COLUMNS = ("utc_offset_seconds", "source_index", "source_line")
 
@@ -55,12 +53,23 @@ def write_batch(
     writer.write_record()
 
 
-def write_scratch_file(path: Path, rows: pl.DataFrame) -> None:
-    """Polars would report a full disk as an error of its own, without the path."""
-    content = io.BytesIO()
-    rows.write_parquet(content, compression="lz4", row_group_size=_SPOOL_ROW_GROUP_SIZE)
-    with translate_write_errors(path):
-        path.write_bytes(content.getbuffer())
+class _Spool:
+    """New rows of some groups. Those of many groups are sorted, so that each row is read about once."""
+
+    def __init__(self, file: ScratchFile, groups: pl.DataFrame) -> None:
+        subjects = file.scan_rows().select("subject_id").unique().collect()
+        self._file, self.groups = file, set(groups.join(subjects, "subject_id")["group"].unique())
+        self._is_sorted = len(self.groups) > _MAXIMUM_SCAN_COUNT
+        if self._is_sorted:
+            rows = file.scan_rows().collect().join(groups, "subject_id", maintain_order="left")
+            ScratchFile(file.path, rows.sort("group", maintain_order=True), is_filtered=True)
+
+    def read_group(self, subjects: pl.DataFrame) -> pl.DataFrame:
+        is_member = pl.col("subject_id").is_in(subjects["subject_id"].implode())
+        rows = self._file.scan_rows().filter(
+            pl.col("group") == subjects["group"][0] if self._is_sorted else is_member
+        )
+        return restore_columns(rows.collect(), self._file.schema)
 
 
 class BatchWriter:
@@ -77,26 +86,22 @@ class BatchWriter:
         """Apply `frames`, which have `EVENT_FACTS` or `LABEL_FACTS`, to `shards`. Call it once for each."""
         if shards.name == EVENTS_DIRECTORY:
             frames = (complete_event_rows(frame, self.number) for frame in frames)
-        paths, subjects = self._spool_frames(frames)
+        files, subjects = self._spool_frames(frames)
         changes = ChangeCounts()
-        if paths:
+        if files:
             if batches.list_batch_numbers(self.update.directory) == [batches.MIGRATED_BATCH_NUMBER]:
                 shards.split_large_shards()
             assignments = shards.assign_shards(subjects)
             groups = _group_subjects(assignments, subjects)
-            for path in paths if groups["group"].n_unique() > 1 else ():
-                rows = pl.read_parquet(path.read_bytes()).join(groups, "subject_id", maintain_order="left")
-                write_scratch_file(path, rows.sort("group", maintain_order=True))
+            spools = [_Spool(file, groups) for file in files]
             parts = assignments.join(groups, "subject_id", maintain_order="left").partition_by("group")
             for index, part in enumerate(parts):
-                scans = [pl.scan_parquet(path, glob=False) for path in paths]
-                if len(parts) > 1:
-                    scans = [scan.filter(group=part["group"][0]).drop("group") for scan in scans]
-                rows = pl.concat(scans, how="diagonal_relaxed").collect()
+                tables = [spool.read_group(part) for spool in spools if part["group"][0] in spool.groups]
+                rows = pl.concat(tables, how="diagonal_relaxed", rechunk=True)
                 self._merge_group(shards, part, rows, merge_rows, changes)
                 self._report_progress(f"Writing {shards.name}", index + 1, len(parts))
-        for path in paths:
-            path.unlink()
+        for file in files:
+            file.path.unlink()
         shards.write_index()
         return changes
 
@@ -147,21 +152,20 @@ class BatchWriter:
     def _stage_part(self, kind: str, name: str) -> Path:
         return self.update.stage_file(f"{self._name}/{kind}/{name}")
 
-    def _spool_frames(self, frames: Iterable[pl.DataFrame]) -> tuple[list[Path], pl.DataFrame]:
+    def _spool_frames(self, frames: Iterable[pl.DataFrame]) -> tuple[list[ScratchFile], pl.DataFrame]:
         """Return the scratch files, and the `row_count` of each `subject_id`.
 
         The subjects are in the order of their last time, so that the current patients share few shards.
         """
-        paths, tables = list[Path](), list[pl.DataFrame]()
+        files, tables = list[ScratchFile](), list[pl.DataFrame]()
         for rows in _combine_frames(frames):
-            paths.append(self.update.scratch_directory / f"spool_{len(paths)}.parquet")
-            write_scratch_file(paths[-1], rows)
+            files.append(ScratchFile(self.update.scratch_directory / f"spool_{len(files)}.parquet", rows))
             time = pl.col(get_time_column(rows.columns))
             counts = rows.group_by("subject_id").agg(row_count=pl.len().cast(pl.Int64), time=time.max())
             tables = [
                 pl.concat([*tables, counts]).group_by("subject_id").agg(pl.sum("row_count"), pl.max("time"))
             ]
-        return paths, tables[0].sort("time", "subject_id") if tables else pl.DataFrame()
+        return files, tables[0].sort("time", "subject_id") if tables else pl.DataFrame()
 
     def _merge_group(
         self,
@@ -184,42 +188,39 @@ class BatchWriter:
             changes.unchanged_row_count += rows.height - added.height
             self._subject_ids.append(added["subject_id"].unique())
             primary_names = assignments.filter("is_primary").select("subject_id", shard_name="name")
-            parts = added.join(primary_names, "subject_id", maintain_order="left").partition_by(
-                "shard_name", as_dict=True, include_key=False
-            )
+            names_by_row = added.select("subject_id").join(primary_names, "subject_id", maintain_order="left")
+            indexes = names_by_row.with_row_index().partition_by("shard_name", as_dict=True)
             futures, start = [], 0
             for (name, shard), part in zip(stored.items(), affected, strict=True):
                 position = is_affected.cum_sum().cast(pl.Int64) + (start - 1)
                 is_replaced = is_affected & position.is_in(replaced_indexes.cast(pl.Int64).implode())
-                arguments = (shards, name, shard, is_replaced, parts.get((name,), added.clear()))
+                own_rows = (
+                    gather_rows(added, indexes[name,]["index"]) if (name,) in indexes else added.clear()
+                )
+                arguments = (shards, name, shard, is_replaced, own_rows)
                 futures.append(executor.submit(self._change_shard, *arguments))
                 start += part.rows.height
-            # One file for all stored shards keeps the number of a batch's files small.
-            if appended := [rows for future in futures if (rows := future.result()).height]:
-                name = f"{shards.name}/appended_{assignments['group'][0]}.parquet"
-                write_shard(self._stage_part(batches.ADDED_DIRECTORY, name), Shard(pl.concat(appended), {}))
+            for future in futures:
+                future.result()
+        if shards.name != EVENTS_DIRECTORY and added.height:  # An event has its batch's number instead.
+            name = f"{shards.name}/appended_{assignments['group'][0]}.parquet"
+            write_shard(self._stage_part(batches.ADDED_DIRECTORY, name), Shard(added, {}))
 
     def _change_shard(
         self, shards: ShardSet, name: str, shard: Shard, is_replaced: pl.Expr, added: pl.DataFrame
-    ) -> pl.DataFrame:
-        """Return those `added` rows that the batch does not hold yet."""
-        if (replaced := shard.rows.filter(is_replaced)).height:
+    ) -> None:
+        rows = shard.rows
+        if (replaced := rows.filter(is_replaced)).height:
             self._subject_ids.append(replaced["subject_id"].unique())
-            path = self._stage_part(batches.REPLACED_DIRECTORY, name)
+            path, rows = self._stage_part(batches.REPLACED_DIRECTORY, name), rows.remove(is_replaced)
             if path.exists():  # A subject of an earlier group was also in this shard.
                 replaced = concatenate_rows(read_shard(path).rows, replaced)
             write_shard(path, Shard(replaced, shard.column_types))
         elif not added.height:
-            return added
-        is_label = shards.name != EVENTS_DIRECTORY
-        rows = added.drop(_SOURCE_LABEL_COLUMNS, strict=False) if is_label else added
-        rows = concatenate_rows(shard.rows.remove(is_replaced), rows) if shard.rows.height else rows
+            return
+        added = added if shards.name == EVENTS_DIRECTORY else added.drop(_SOURCE_LABEL_COLUMNS, strict=False)
+        rows = concatenate_rows(rows, added) if shard.rows.height else added
         shards.write_shard(name, Shard(rows, shard.column_types))
-        if shard.rows.height or is_label:
-            return added
-        with translate_write_errors(path := self._stage_part(batches.ADDED_DIRECTORY, name)):
-            shutil.copyfile(self.update.path / name, path)
-        return added.clear()
 
 
 def _combine_frames(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

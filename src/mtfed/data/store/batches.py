@@ -4,7 +4,7 @@
 
 - `RECORD_FILE`: its source files.
 - `SUBJECTS_FILE`: the `subject_id` of each subject whose events or labels it changed.
-- `added/`: the rows and files that it added, under their directory's name, such as `added/data/`.
+- `added/`: the labels and files that it added, under their directory's name. An event has its `batch`.
 - `replaced/`: the rows and files that those replaced, under the name of the file that had them.
 """
 

@@ -14,8 +14,9 @@ import pyarrow as pa
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds_writer import write_table
-from mtfed.data.store.facts import DATE, NO_TIME, TIME_TYPE, select_event_time
+from mtfed.data.store.facts import DATE, EXACT, INSTANT, NO_TIME, OFFSET, TIME_TYPE, select_event_time
 from mtfed.data.store.label_kinds import encode_label_kinds, read_label_kinds
+from mtfed.data.store.scratch import gather_rows
 from mtfed.data.store.updates import Update
 from mtfed.protocol.errors import DataError
 
@@ -26,6 +27,12 @@ INDEX_DIRECTORY = "batches/index"
 _FILE_SCHEMA = pl.Schema({"name": pl.String, "size": pl.Int64, "modification_time_ns": pl.Int64})
 _CONTENT_SCHEMA = pl.Schema({"row_count": pl.Int64, "has_times": pl.Boolean, "zone": pl.String})
 _INDEX_SCHEMA = pl.Schema({**_FILE_SCHEMA, **_CONTENT_SCHEMA, "subject_id": pl.Int64()})
+_FACT_NAMES = {"time", "local_time", "time_kind", "utc_offset_seconds"}
+_IMPLIED_LOCAL_TIME = pl.when(pl.col("time_kind").is_in([INSTANT, OFFSET, EXACT])).then(
+    pl.col("time").cast(TIME_TYPE, strict=False)
+    + pl.duration(seconds=pl.col("utc_offset_seconds").fill_null(0))
+)
+"""A file omits such a `local_time`, which would be a third of its size."""
 _NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 
 
@@ -68,13 +75,16 @@ def read_shard(path: Path) -> Shard:
             rows = rows.with_columns(**facts, utc_offset_seconds=no_offset).with_columns(select_event_time())
         if rows[name].dtype != pl.Datetime("ns"):
             rows = rows.cast({name: TIME_TYPE})
+        if _FACT_NAMES.issubset(rows.columns):
+            rows = rows.with_columns(pl.coalesce("local_time", _IMPLIED_LOCAL_TIME))
     return Shard(rows, file.column_types)
 
 
 def write_shard(path: Path, shard: Shard) -> None:
     """Sort the rows. Keep the stored time zone, and each stored type that can hold its column."""
     name, types = get_time_column(shard.rows.columns), dict(shard.column_types)
-    rows = shard.rows.sort("subject_id", name, maintain_order=True)
+    order = shard.rows.select(pl.arg_sort_by("subject_id", name, maintain_order=True)).to_series()
+    rows = gather_rows(shard.rows, order)
     time_type = types.get(name, pa.null())
     types[name] = pa.timestamp(getattr(time_type, "unit", "us"), shard.zone)
     if pa.types.is_date(time_type) and rows["time_kind"].is_in([DATE, NO_TIME]).fill_null(False).all():
@@ -82,6 +92,10 @@ def write_shard(path: Path, shard: Shard) -> None:
         if (start_time.dt.truncate("1d") == start_time).all():
             rows, types[name] = rows.with_columns(start_time.dt.date().alias(name)), time_type
     if name == "time":
+        if _FACT_NAMES.issubset(rows.columns):
+            rows = rows.with_columns(
+                pl.when(_IMPLIED_LOCAL_TIME.ne_missing(pl.col("local_time"))).then("local_time")
+            )
         write_table(path, rows, types)
     else:
         write_table(path, rows.drop("time_kind"), types, footer_entries=encode_label_kinds(rows))

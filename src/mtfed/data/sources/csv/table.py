@@ -7,6 +7,7 @@ import io
 import itertools
 import re
 import zlib
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
@@ -64,9 +65,11 @@ class CsvTable:
         self._rename_columns = rename_columns
         self._header_line, self.separator, self.header = self._find_header(lines, required_columns)
         self.column_names = self._rename_columns(self.header)
-        self._last_line = ""
+        self._last_line, self._lines, self._taken_line_count = "", lines, 0
+        self._returned_lines = deque[str]()
+        self.has_literal_quotes = has_literal_quotes
         self._reader = csv.reader(
-            self._record_lines(lines),
+            self._record_lines(),
             delimiter=self.separator,
             skipinitialspace=True,
             strict=True,
@@ -74,6 +77,27 @@ class CsvTable:
         )
         self._first_lines_by_cell_count: dict[int, int] = {}
         self.width = max(index for index, name in enumerate(self.header) if name.strip()) + 1
+
+    @property
+    def line_count(self) -> int:
+        """The number of lines that have been read, with the header and any title."""
+        return self._header_line + self._reader.line_num + self._taken_line_count
+
+    def take_lines(self, count: int, parse_lines: Callable[[list[str], int], T | None]) -> T | None:
+        """Let a faster parser read the next lines. It also gets the number of the first.
+
+        It must accept only rows of `width` cells on one line each. If it returns None, `iterate_blocks` reads
+        them, and this method gives it no others until then.
+        """
+        if self._returned_lines or self.width not in self._first_lines_by_cell_count:
+            return None
+        if not (lines := list(itertools.islice(self._lines, count))):
+            return None
+        if (result := parse_lines(lines, self.line_count + 1)) is None:
+            self._returned_lines.extend(lines)
+        else:
+            self._last_line, self._taken_line_count = lines[-1], self._taken_line_count + len(lines)
+        return result
 
     def find_column(self, name: str) -> int | None:
         indexes = [
@@ -106,7 +130,7 @@ class CsvTable:
         Only a block with an irregular row is checked row by row. `indexes` are the columns that are read.
         """
         while True:
-            start, rows = self._header_line + self._reader.line_num + 1, list[list[str]]()
+            start, rows = self.line_count + 1, list[list[str]]()
             try:
                 rows.extend(itertools.islice(self._reader, _BLOCK_ROW_COUNT))
             except csv.Error as error:
@@ -114,7 +138,7 @@ class CsvTable:
                 raise QuotingError(f"{self.path}, line {line_number}: {error}; {_QUOTE_ADVICE}") from error
             if not rows:
                 return
-            line_numbers = range(start, self._header_line + self._reader.line_num + 1)
+            line_numbers = range(start, self.line_count + 1)
             is_regular = len(line_numbers) == len(rows) and set(map(len, rows)) == {self.width}
             if is_regular and self.width in self._first_lines_by_cell_count:
                 yield line_numbers, rows
@@ -146,7 +170,7 @@ class CsvTable:
 
     def check_complete_row(self, line_number: int) -> None:
         """Refuse the row at `line_number` if it is the only short one, and no line terminator follows it."""
-        first_lines, line_count = self._first_lines_by_cell_count, self._reader.line_num
+        first_lines, line_count = self._first_lines_by_cell_count, self.line_count - self._header_line
         if (
             len(first_lines) == 2
             and first_lines[min(first_lines)] == line_number == self._header_line + line_count
@@ -163,10 +187,10 @@ class CsvTable:
         line = self._last_line
         if line.endswith(("\n", "\r", '"')) or line.count(self.separator) + 1 < self.width:
             return None
-        return self._header_line + self._reader.line_num, line.rpartition(self.separator)[2].strip()
+        return self.line_count, line.rpartition(self.separator)[2].strip()
 
-    def _record_lines(self, lines: Iterator[str]) -> Iterator[str]:
-        for line in lines:
+    def _record_lines(self) -> Iterator[str]:
+        while line := self._returned_lines.popleft() if self._returned_lines else next(self._lines, ""):
             self._last_line = line
             yield line
 
