@@ -1,6 +1,6 @@
 """Run scenarios/random_faults.toml with many seeds, over 3 and 5 replicas, and sum up the reports.
 
-    python benchmarks/faults/campaign.py OUTPUT_DIRECTORY --run-count 12 --parallel-count 3
+    python -m benchmarks.faults.campaign OUTPUT_DIRECTORY --run-count 12 --parallel-count 3
 
 Runs that already have a report are not repeated. A failed run keeps its directories and logs.
 """
@@ -21,6 +21,7 @@ from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.simulation.faults.specification import RandomFaults
 from mtfed.simulation.report import SimulationReport
 from mtfed.simulation.scenario import Scenario
+from tests.cluster.scenarios import list_unexplained_refusals
 
 SCENARIO_PATH = Path(__file__).parents[2] / "scenarios" / "random_faults.toml"
 
@@ -35,9 +36,13 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> SimulationReport | Non
             replica_fault_count=arguments.replica_fault_count * (replica_count // 2),
             majority_fault_count=arguments.majority_fault_count,
             site_fault_count=arguments.site_fault_count,
+            drain_count=arguments.drain_count,
+            region_fault_count=arguments.region_fault_count,
         )
         scenario = read_toml(SCENARIO_PATH, Scenario)
-        scenario = replace(scenario, seed=seed, replica_count=replica_count, random_faults=faults)
+        scenario = replace(
+            scenario, seed=seed, replica_count=replica_count, region_count=3, random_faults=faults
+        )
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "scenario.toml").write_bytes(format_toml(scenario))
         command = ["simulate", directory / "scenario.toml", "--output-directory", directory]
@@ -54,7 +59,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> SimulationReport | Non
 
 def has_passed(report: SimulationReport | None) -> bool:
     return report is not None and not (
-        report.violations or report.unfired_faults or report.refused_round_count
+        report.violations or report.unfired_faults or list_unexplained_refusals(report)
     )
 
 
@@ -83,6 +88,8 @@ def main() -> int:
     parser.add_argument("--replica-fault-count", type=int, default=36, help="per run with 3 replicas")
     parser.add_argument("--majority-fault-count", type=int, default=0, help="per run")
     parser.add_argument("--site-fault-count", type=int, default=60, help="per run")
+    parser.add_argument("--drain-count", type=int, default=3, help="per run")
+    parser.add_argument("--region-fault-count", type=int, default=3, help="per run")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.run_count)
     with ThreadPoolExecutor(arguments.parallel_count) as executor:

@@ -5,7 +5,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mtfed.protocol.configuration import read_toml
+from mtfed.protocol.errors import RefusalReason
 from mtfed.simulation.cluster import ClusterOptions
+from mtfed.simulation.faults.specification import FaultKind
 from mtfed.simulation.runner import RunOptions, run_simulation
 from mtfed.simulation.scenario import Scenario
 
@@ -24,6 +26,25 @@ async def run_without_violation(scenario, output_directory, options=None):
     assert len(report.faults) >= len(scenario.faults)
     assert report.refused_round_count == 0
     return report
+
+
+def list_unexplained_refusals(report):
+    """Two concurrent site faults can stop two key holders, which is the only reason to refuse a round."""
+    kinds = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.OUTAGE, FaultKind.LOSE_STATE)
+
+    def count_stopped_holders(summary):
+        faults = (item for item in report.faults if 0 <= summary.round_number - item.round_number <= 1)
+        targets = {target for fault in faults if fault.kind in kinds for target in fault.targets}
+        return sum(target in summary.refusal_message for target in targets)
+
+    return [
+        summary
+        for summary in report.rounds
+        if summary.refusal_reason
+        and (
+            summary.refusal_reason is not RefusalReason.KEY_HOLDERS_LOST or count_stopped_holders(summary) < 2
+        )
+    ]
 
 
 async def assert_same_versions_as_without_faults(scenario, directory):

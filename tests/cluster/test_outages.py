@@ -7,6 +7,7 @@ from mtfed.simulation.runner import run_simulation
 from tests.cluster.scenarios import (
     ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
+    list_unexplained_refusals,
     read_scenario,
     run_without_violation,
 )
@@ -26,5 +27,5 @@ async def test_random_drains_and_region_outages_violate_no_promise(tmp_path):
     faults = RandomFaults(replica_fault_count=4, drain_count=2, region_fault_count=2)
     scenario = replace(read_scenario("region_outage"), site_count=9, faults=(), random_faults=faults)
     report = await run_simulation(scenario, tmp_path, ENDLESS_CYCLE)
-    assert (report.violations, report.unfired_faults) == ([], [])
+    assert (report.violations, report.unfired_faults, list_unexplained_refusals(report)) == ([], [], [])
     assert sum(fault.kind == FaultKind.DRAIN for fault in report.faults) == 2

@@ -5,10 +5,12 @@ from msgspec.structs import replace
 
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind, is_site_step
+from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
 from tests.cluster.scenarios import (
     ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
+    list_unexplained_refusals,
     read_scenario,
     run_without_violation,
 )
@@ -65,5 +67,6 @@ async def test_a_fault_at_an_ingest_step_fires_on_a_replica_that_no_site_prefers
 @pytest.mark.parametrize(("replica_count", "has_endless_cycle"), [(3, True), (5, True), (3, False)])
 async def test_random_faults_violate_no_promise(replica_count, has_endless_cycle, tmp_path):
     scenario = replace(read_scenario("random_faults"), replica_count=replica_count, seed=replica_count)
-    report = await run_without_violation(scenario, tmp_path, ENDLESS_CYCLE if has_endless_cycle else None)
-    assert {fault.kind for fault in report.faults} == set(FaultKind) - {FaultKind.LATE_JOIN}
+    report = await run_simulation(scenario, tmp_path, ENDLESS_CYCLE if has_endless_cycle else None)
+    assert (report.violations, report.unfired_faults, list_unexplained_refusals(report)) == ([], [], [])
+    assert {fault.kind for fault in report.faults} == set(FaultKind) - {FaultKind.LATE_JOIN, FaultKind.DRAIN}

@@ -54,13 +54,14 @@ class Sites:
             uplink_kilobits_per_second=rate,
         )
 
-    def select_holders(self, *, now=0, refusal_counts=None, regions=None):
+    def select_holders(self, *, now=0, refusal_counts=None, regions=None, rare_sites=()):
         site_keys = {site_id: key.public_key().public_bytes_raw() for site_id, key in self.keys.items()}
         return select_key_holders(
             "test",
             site_keys,
             self.table,
             create_context(now),
+            site_tasks={site_id: ["common", "rare"][: 1 + (site_id in rare_sites)] for site_id in site_keys},
             site_settings={
                 site_id: SiteSettings(region=region) for site_id, region in (regions or {}).items()
             },
@@ -109,6 +110,12 @@ def test_no_region_whose_loss_leaves_half_of_the_sites_has_two_key_holders(seed)
         assert holder_counts[name] <= 1 or site_count > len(regions) / 2
 
 
+def test_a_crash_of_the_rarest_tasks_sites_takes_at_most_one_key_holder():
+    sites = Sites(dict.fromkeys("abcdefghijkl"))
+    for rare_sites in itertools.islice(itertools.combinations("abcdefghijkl", 7), 0, None, 20):
+        assert len(set(sites.select_names(rare_sites=rare_sites)).intersection(rare_sites)) <= 1
+
+
 def test_without_regions_no_third_of_adjacent_site_ids_has_two_key_holders():
     site_ids = [f"{group}-{index:02}" for group in ("east", "north", "west") for index in range(20)]
     sites = Sites({site_id: 50_000 if index % 5 < 2 else 1000 for index, site_id in enumerate(site_ids)})
@@ -155,6 +162,7 @@ def test_a_key_that_its_site_may_have_deleted_is_not_named():
             site_keys,
             sites.table,
             context,
+            site_tasks=dict.fromkeys(site_keys, ()),
             site_settings={},
             refusal_counts={},
             previous_holders=previous_holders,

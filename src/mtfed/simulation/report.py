@@ -29,6 +29,7 @@ class RoundSummary(Struct, frozen=True, kw_only=True):
     version: int | None
     model_hash: str | None
     refusal_reason: RefusalReason | None
+    refusal_message: str | None = None
     update_count: int
     stale_tasks: tuple[str, ...]
     open_to_commit_seconds: float | None

@@ -91,13 +91,14 @@ class Timeline:
             )
             return round(min(ends.values()) - min(starts.values()), 3) if starts and ends else None
 
-        reasons = {number: refusal.reason for number, refusal in self._observation.refusals.items()}
+        refusals = self._observation.refusals
         return [
             RoundSummary(
                 round_number=result.round_number,
                 version=result.version.version if result.version else None,
                 model_hash=result.version.model_hash if result.version else None,
-                refusal_reason=reasons.get(result.round_number),
+                refusal_reason=refusal.reason if (refusal := refusals.get(result.round_number)) else None,
+                refusal_message=refusal.message if refusal else None,
                 update_count=result.update_count,
                 stale_tasks=result.version.stale_tasks if result.version else (),
                 open_to_commit_seconds=measure_interval(Failpoint.OPEN_WRITTEN, result.round_number),

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -217,12 +217,15 @@ class RoundDriver:
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
 
-    def _select_key_holders(self, round_number: int, members: Iterable[str]) -> KeyHolders | None:
+    def _select_key_holders(
+        self, round_number: int, members: Mapping[str, Collection[str]]
+    ) -> KeyHolders | None:
         return select_key_holders(
             self._history.definition.federation_id,
             {site_id: key for site_id in members if (key := self._view.sites[site_id].public_key)},
             self._monitor.table,
             self._monitor.get_context(),
+            site_tasks=members,
             site_settings=self._view.settings.settings.sites,
             refusal_counts=self._holder_history.count_refusals(round_number),
             previous_holders=self._last_holders.get(round_number - 1, ()),

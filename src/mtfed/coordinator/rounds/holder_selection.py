@@ -21,15 +21,17 @@ def select_key_holders(
     table: LivenessTable,
     context: RoundContext,
     *,
+    site_tasks: Mapping[str, Collection[str]],
     site_settings: Mapping[str, SiteSettings],
     refusal_counts: Mapping[str, int],
     previous_holders: Collection[KeyHolder] = (),
 ) -> KeyHolders | None:
     """Return three running sites of `site_keys` with distinct valid keys, if there are that many.
 
-    They are healthy, then in different regions, then on fast links, then far apart in the order of the
-    site IDs, in which the sites of one region or hospital group are usually adjacent. Of two regions the
-    larger gets two key holders, because its loss ends the encoder's quorum anyway.
+    They are healthy, then in different regions, then on fast links, then not both sites of a rarest task,
+    then far apart in the order of the site IDs, in which the sites of one region or hospital group are
+    usually adjacent. Of two regions the larger gets two key holders, because its loss ends the encoder's
+    quorum anyway.
 
     A site deletes a key once one round has named it and the next has not. So an offer must be from the last
     two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
@@ -42,6 +44,8 @@ def select_key_holders(
         if settings.region is not None and site_id in site_keys
     }
     region_sizes = Counter(regions.values())
+    task_sizes = Counter(task for tasks in site_tasks.values() for task in tasks)
+    rarest_tasks = {task for task, size in task_sizes.items() if size == min(task_sizes.values())}
     candidates = [
         process
         for process in table.list_processes(site_keys)
@@ -61,6 +65,11 @@ def select_key_holders(
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
             -min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
+            sum(
+                task in site_tasks[process.site_id] and task in site_tasks[holder.site_id]
+                for task in rarest_tasks
+                for holder in holders
+            ),
             -min((abs(index - site_indexes[holder.site_id]) for holder in holders), default=0),
             index,
             process.first_seen_at,
