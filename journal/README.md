@@ -28,6 +28,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [task-types-and-one-trainer](task-types-and-one-trainer.md) | One trainer, task types without PyTorch, and heads with several outputs |
 | | [challenger-cycles](challenger-cycles.md) | Later cycles as challengers |
 | | [budget-fits-the-cycle](budget-fits-the-cycle.md) | Spreading a privacy budget over a cycle |
+| | [several-outputs](several-outputs.md) | Multiclass, ordinal and time-to-event tasks |
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |

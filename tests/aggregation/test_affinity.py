@@ -51,7 +51,8 @@ def test_a_correlation_from_few_labels_selects_no_lender():
 
 def test_affinity_is_unchanged_while_one_head_of_a_pair_is_stale():
     affinity = {"a": {"a": 1.0, "b": 0.4}, "b": {"a": 0.4, "b": 1.0}}
-    plan = replace_directive(Federation().plan_round(), state=LearnerState(affinity=affinity))
+    plan = Federation(Settings(tasks=dict.fromkeys(affinity, TASKS["common"]))).plan_round()
+    plan = replace_directive(plan, state=LearnerState(affinity=affinity))
     assert update_affinity(plan, create_heads(a=1)) == affinity
 
 

@@ -44,7 +44,13 @@ def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
             noise = noise_ratio * bound * generator.normal(size=values.shape[1])
             sums[field] = sum_bounded_terms(values, np.arange(len(values)), bound) + noise
         state = advance_finishing(
-            state, sums, task_weight=1.0, noise_ratio=noise_ratio, weight=1.0, **options
+            state,
+            sums,
+            task_weight=1.0,
+            noise_ratio=noise_ratio,
+            subject_counts=(len(labels), 0),
+            weight=1.0,
+            **options,
         )
     return state.coefficients[::2]
 

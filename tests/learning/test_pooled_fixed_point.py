@@ -138,6 +138,18 @@ def test_a_site_with_most_positives_that_misses_the_last_rounds_counts_again_on_
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=tolerance)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the bias fits the other sites")
+def test_a_site_with_most_positives_that_misses_six_rounds_hardly_moves_the_mean(tmp_path):
+    datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
+    datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
+    for _ in range(8):
+        federation.run_round()
+    ratio = compute_mean_ratio(federation, "a", datasets)
+    finish_cycle(federation, absent_sites={"site-00"})
+    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
+
+
 @pytest.mark.parametrize("has_absent_site", [False, True])
 def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path, has_absent_site):
     def draw_labels(values, generator):

@@ -89,13 +89,13 @@ def test_a_binary_task_needs_the_minimum_in_both_classes(positive_count, is_admi
     dataset = create_dataset(72 * 5)
     dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 5)
     dataset.labels["level"][:] = dataset.subject_ids < positive_count
-    admission = admit_tasks(Policy(), dataset)
+    admission = admit_tasks(Policy(), dataset, {})
     assert admission.masked_only_tasks.keys() == (set() if is_admitted else {"level"})
     assert "level" in admission.label_counts and not admission.explanations
-    admission = admit_tasks(Policy(class_minimum_scope="site"), dataset)
+    admission = admit_tasks(Policy(class_minimum_scope="site"), dataset, {})
     assert ("level" in admission.label_counts) == is_admitted != ("level" in admission.explanations)
     assert admission.label_counts["days"] == 72
-    assert "level" in admit_tasks(Policy(minimum_subject_count=0), dataset).label_counts
+    assert "level" in admit_tasks(Policy(minimum_subject_count=0), dataset, {}).label_counts
 
 
 def test_clipping_bounds_the_share_of_a_subject_with_many_rows_and_changes_no_other():

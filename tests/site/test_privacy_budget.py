@@ -16,6 +16,7 @@ from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
+from mtfed.site.commands.check import check_site
 from mtfed.site.commands.dry_run import perform_dry_run
 from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
@@ -193,3 +194,11 @@ async def test_the_status_says_that_a_budget_does_not_cover_earlier_updates(star
     assert "no privacy guarantee" in " ".join(result.stdout.split())
     await run_until_version(federation, site, 2)
     assert (await get_budget_status(site)).has_uncovered_releases
+
+
+@pytest.mark.parametrize(("options", "has_warning"), [({}, False), ({"round_count": 10}, True)])
+async def test_the_check_warns_of_a_budget_that_ends_before_a_cycle(start_federation, options, has_warning):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=PrivacyBudget(epsilon=3, **options)))
+    fixes = [result.fix or "" async for result in check_site(site.directory)]
+    assert any("delete round_count" in fix for fix in fixes) == has_warning

@@ -4,18 +4,20 @@ The sites decide for themselves, in `mtfed.site.rounds.label_check`. See journal
 """
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from mtfed.aggregation.protection import LabelCounts, SitePolicy
 from mtfed.learning.directive import Directive, get_directive
+from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
 from mtfed.protocol.label_checks import LabelCheck, LabelReference
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import split_tasks
 from mtfed.tasks.votes import (
     LOG_ODDS_RATIO_SCALE,
     LOG_ODDS_SCALE,
@@ -58,26 +60,29 @@ class LabelVoting:
             selected[site_id] = {task: counts[task] for task in counts if task not in removed_tasks} or counts
         return selected
 
-    def add_checks(self, directive: Directive, base: Manifest, exact_tasks: Collection[str]) -> Directive:
+    def add_checks(self, directive: Directive, context: PlanningContext) -> Directive:
         """Return `directive` with a check of each task that has enough sites, and with its votes' field."""
         cycle, checks, extra_fields = directive.cycle, {}, dict(directive.extra_fields)
-        age = base.version - cycle.base_version
+        base, age = context.base, context.base.version - cycle.base_version
         for task in sorted(task for task, count in self._site_counts.items() if count >= MINIMUM_VOTE_COUNT):
             head_version = base.heads[task].changed_version if task in base.heads else 0
-            reference = None if task in self._overruled_tasks else directive.state.label_references.get(task)
-            is_voting_age = cycle.has_ended or age in _VOTING_AGES or task not in exact_tasks
+            outputs = list(split_tasks({task: context.settings.tasks[task]}))
+            references = {} if task in self._overruled_tasks else directive.state.label_references
+            reference = references.get(outputs[0])
+            is_voting_age = cycle.has_ended or age in _VOTING_AGES or task not in context.exact_tasks
             is_due = (
                 reference is None or age == 0 or (reference.head_version != head_version and is_voting_age)
             )
-            head = directive.state.get_served_record(task).head
-            checks[task] = LabelCheck(
-                head_version=head_version,
-                collects_votes=is_due,
-                reference=reference,
-                is_overruled=task in self._overruled_tasks,
-                label_threshold=head.label_mean or 0.0,
-                output_threshold=head.output_mean,
-            )
+            for output in outputs:
+                head = directive.state.get_served_record(output).head
+                checks[output] = LabelCheck(
+                    head_version=head_version,
+                    collects_votes=is_due,
+                    reference=references.get(output),
+                    is_overruled=task in self._overruled_tasks,
+                    label_threshold=head.label_mean or 0.0,
+                    output_threshold=head.output_mean,
+                )
             if is_due:
                 extra_fields[task] = extra_fields.get(task, {}) | {VOTE_FIELD: VOTE_LENGTH}
         return replace(
@@ -109,16 +114,16 @@ def count_label_votes(plan: RoundPlan, sums: RoundSums) -> dict[str, LabelRefere
     """Return the next `LearnerState.label_references`. A task without a sum keeps its own."""
     directive = get_directive(plan)
     references = dict(directive.state.label_references)
-    for task, check in directive.label_checks.items():
-        if check.collects_votes and task in sums.tasks:
-            odds_votes, ratio_votes = np.split(sums.tasks[task][VOTE_FIELD], 2)
+    for output, check in directive.label_checks.items():
+        if check.collects_votes and output in sums.records:
+            odds_votes, ratio_votes = np.split(sums.records[output][VOTE_FIELD], 2)
             odds, ratio = (
                 LOG_ODDS_SCALE.estimate_median(odds_votes),
                 LOG_ODDS_RATIO_SCALE.estimate_median(ratio_votes),
             )
             # Too few votes must not end a withholding, which can itself leave too few.
             previous = check.reference or LabelReference(head_version=0)
-            references[task] = LabelReference(
+            references[output] = LabelReference(
                 head_version=check.head_version,
                 log_odds=previous.log_odds if odds is None else odds,
                 log_odds_ratio=previous.log_odds_ratio if ratio is None else ratio,

@@ -175,7 +175,7 @@ def plan_round(
         forgetting_count=forgetting_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
     )
-    directive = voting.add_checks(learner.plan_training(base_state, context), base, context.exact_tasks)
+    directive = voting.add_checks(learner.plan_training(base_state, context), context)
     code = None
     if evaluation := select_pending_request(evaluation, base):
         directive = add_evaluation_fields(directive, settings.tasks)

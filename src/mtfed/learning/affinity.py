@@ -8,10 +8,12 @@ import numpy as np
 
 from mtfed.codec import Vector, split_head
 from mtfed.learning.directive import get_state
-from mtfed.learning.linear_algebra import compute_dot, normalize_vector
+from mtfed.learning.linear_algebra import compute_dot, normalize_vector, sum_rows
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.tasks import create_task_type
+from mtfed.tasks.statistics import Doubles
 
 AFFINITY_RATE = 0.3
 """In each round, a pair's affinity moves this fraction of the way toward its measurement."""
@@ -39,6 +41,12 @@ def plan_affinity(
     return affinity
 
 
+def compute_direction(settings: TaskSettings, head: Vector) -> Doubles:
+    """Return the weights that stand for `head`, which may have several outputs."""
+    factors = np.array(create_task_type(settings).direction_weights)
+    return sum_rows(factors[:, None] * split_head(head).weights.astype(np.float64))
+
+
 def update_affinity(plan: RoundPlan, fresh_heads: Mapping[str, Vector]) -> dict[str, dict[str, float]]:
     """Move each pair of `fresh_heads` toward the cosine of their weights.
 
@@ -46,7 +54,7 @@ def update_affinity(plan: RoundPlan, fresh_heads: Mapping[str, Vector]) -> dict[
     """
     affinity = {task: dict(row) for task, row in get_state(plan).affinity.items()}
     directions = {
-        task: normalize_vector(split_head(head).weights[0].astype(np.float64))
+        task: normalize_vector(compute_direction(plan.settings.tasks[task], head))
         for task, head in fresh_heads.items()
     }
     for first, second in itertools.combinations(directions, 2):

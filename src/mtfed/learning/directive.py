@@ -7,6 +7,7 @@ from mtfed.protocol.base import Fraction, Name, NonNegative, Positive, Struct, d
 from mtfed.protocol.finishing import PathState
 from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.learning import ExtraFields
+from mtfed.protocol.outputs import OutputName, get_task_name
 from mtfed.protocol.rounds import RoundPlan
 
 
@@ -16,9 +17,9 @@ class Directive(Struct, frozen=True, kw_only=True):
     trains_encoder: bool = False
     """Whether the plan has an `UplinkCode`."""
     extra_fields: ExtraFields = {}
-    label_checks: dict[Name, LabelCheck] = {}
+    label_checks: dict[OutputName, LabelCheck] = {}
     """`aggregation` adds them."""
-    path_states: dict[Name, PathState] = {}
+    path_states: dict[OutputName, PathState] = {}
     """The linear paths that the round trains."""
     task_weights: dict[Name, NonNegative]
     """Each task's weight in the encoder's loss."""
@@ -38,6 +39,12 @@ class Directive(Struct, frozen=True, kw_only=True):
     def cycle(self) -> Cycle:
         assert self.state.cycle is not None
         return self.state.cycle
+
+    def estimate_output_events(self, output: str) -> float:
+        """Return an output's part of its task's `event_counts`, which are the mean over the outputs."""
+        task = get_task_name(output)
+        own, mean = (self.state.get_record(name).squared_error or 1 for name in (output, task))
+        return self.event_counts[task] * (own / mean)
 
 
 def get_directive(plan: RoundPlan) -> Directive:

@@ -9,8 +9,9 @@ from collections.abc import Collection
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.codec import UNCHANGED_STEP, Vector, amend_step, split_head
+from mtfed.codec import UNCHANGED_STEP, Model, Vector, amend_step, split_head
 from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
+from mtfed.codec.outputs import join_heads, join_paths, split_model
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive
 from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
@@ -20,10 +21,11 @@ from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, create_fold_
 from mtfed.learning.schedule import list_lagging_tasks
 from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, start_finishing
 from mtfed.learning.state import LearnerState
-from mtfed.learning.training_phase import create_frozen_directive
+from mtfed.learning.training_phase import create_frozen_directive, list_site_outputs
 from mtfed.learning.weights import normalize_weights
 from mtfed.protocol.finishing import FinishingState
 from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import create_task_type
 
@@ -38,10 +40,7 @@ class FinishingPhase:
         directive = create_frozen_directive(state, context)
         trained_tasks = directive.event_counts.keys() & directive.cycle.fitted_counts.keys()
         tasks = [
-            task
-            for task in sorted(trained_tasks)
-            if state.has_head(task) and not state.is_finished(task)
-            if create_task_type(context.settings.tasks[task]).output_count == 1
+            task for task in sorted(trained_tasks) if state.has_head(task) and not state.is_finished(task)
         ]
         is_waiting = any(state.get_finishing(task) for task in tasks)
         if directive.cycle.finishing_round_count >= (_MAXIMUM_ROUND_COUNT if is_waiting else ROUND_COUNT):
@@ -54,13 +53,12 @@ class FinishingPhase:
             directive = replace(
                 directive, validation_scopes=dict.fromkeys(directive.loss_weights, "change_flag")
             )
+        outputs = list_site_outputs(directive)
         return replace(
             directive,
-            task_states={task: planned.state.get_task(task) for task in directive.loss_weights},
+            task_states={output: planned.state.get_task(output) for output in outputs},
             finishing_states={
-                task: _get_finishing(plan, task)
-                for task in directive.loss_weights
-                if _has_sums(planned, task)
+                output: _get_finishing(plan, output) for output in outputs if _has_sums(planned, output)
             },
         )
 
@@ -73,15 +71,19 @@ class FinishingPhase:
             finishing_round_count=cycle.finishing_round_count + 1,
             unfitted_sites=tuple(sorted(site_ids.difference(*sealed.task_sites.values()))),
         )
+        parent = split_model(sealed.parent)
         states = {
-            task: _advance_task(sealed, task, cycle.unfitted_sites)
-            for task in sealed.sums.tasks
-            if _has_sums(directive, task) and task in sealed.parent.heads
+            output: _advance_output(sealed, output, cycle.unfitted_sites)
+            for output in sealed.sums.records
+            if _has_sums(directive, output) and output in parent.heads
         }
         heads, paths = {}, {}
-        for task, finishing in states.items():
+        for output, finishing in states.items():
             if finishing.is_complete:
-                heads[task], paths[task] = _finish_head(sealed, task, finishing)
+                heads[output], paths[output] = _finish_head(
+                    parent, output, finishing, len(sealed.definition.features)
+                )
+        heads, paths = join_heads(heads), join_paths(paths)
         state = state.replace_task_fields("finishing", states)
         unfinished_tasks = {task for task in sealed.plan.settings.tasks if not state.is_finished(task)}
         cycle = replace(cycle, outdated_tasks=tuple(sorted(unfinished_tasks | list_lagging_tasks(cycle))))
@@ -89,9 +91,9 @@ class FinishingPhase:
         return Step(data=step, changed_heads=dict.fromkeys(heads, ())), replace(state, cycle=cycle)
 
 
-def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str]) -> FinishingState:
+def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection[str]) -> FinishingState:
     """An absent site can have most of the positives. So a round counts less the more subjects it lacks."""
-    plan, directive = sealed.plan, get_directive(sealed.plan)
+    plan, directive, task = sealed.plan, get_directive(sealed.plan), get_task_name(output)
     shares, site_ids = normalize_weights(sealed.member_counts[task]), sealed.task_sites[task]
     delivered_share = math.fsum(shares[site_id] for site_id in site_ids)
     noisy_counts = {site_id: plan.noisy_counts.get(site_id, {}).get(task, 0) for site_id in site_ids}
@@ -99,11 +101,11 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
         sealed.member_counts[task][site_id] for site_id in site_ids if not noisy_counts[site_id]
     )
     state = advance_finishing(
-        _get_finishing(plan, task),
-        sealed.sums.tasks[task],
+        _get_finishing(plan, output),
+        sealed.sums.records[output],
         task_type=create_task_type(plan.settings.tasks[task]),
-        head=directive.state.get_task(task),
-        event_count=directive.event_counts[task],
+        head=directive.state.get_task(output),
+        event_count=directive.estimate_output_events(output),
         task_weight=directive.task_weights[task],
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
         subject_counts=(exact_count, sum(noisy_counts.values())),
@@ -118,33 +120,32 @@ def _advance_task(sealed: SealedRound, task: str, unfitted_sites: Collection[str
     return replace(state, kept_error_fraction=odds / (1 + odds))
 
 
-def _has_sums(directive: Directive, task: str) -> bool:
-    return FIELDS.keys() <= directive.extra_fields.get(task, {}).keys()
+def _has_sums(directive: Directive, output: str) -> bool:
+    return FIELDS.keys() <= directive.extra_fields.get(get_task_name(output), {}).keys()
 
 
-def _get_finishing(plan: RoundPlan, task: str) -> FinishingState:
+def _get_finishing(plan: RoundPlan, output: str) -> FinishingState:
     """Return the state on which the round starts."""
     directive = get_directive(plan)
-    state, path = directive.state, directive.state.get_path(task)
-    return state.get_finishing(task) or start_finishing(
+    state, path = directive.state, directive.state.get_path(output)
+    return state.get_finishing(output) or start_finishing(
         directive.cycle.base_version,
-        create_task_type(plan.settings.tasks[task]),
-        state.get_task(task),
-        squared_error=state.squared_errors[task],
-        event_count=directive.event_counts[task],
+        create_task_type(plan.settings.tasks[get_task_name(output)]),
+        state.get_task(output),
+        squared_error=state.squared_errors[output],
+        event_count=directive.estimate_output_events(output),
         has_path=path is not None and path.round_count > DIRECTION_ROUND + 1,
     )
 
 
-def _finish_head(sealed: SealedRound, task: str, state: FinishingState) -> tuple[Vector, Vector]:
+def _finish_head(model: Model, output: str, state: FinishingState, code_count: int) -> tuple[Vector, Vector]:
     """Return the head and the linear path whose outputs add up to that of `state`."""
-    model = sealed.parent
     bias, path_scale, head_scale = state.coefficients
-    head = head_scale * model.heads[task].astype(np.float64)
+    head = head_scale * model.heads[output].astype(np.float64)
     split_head(head).bias[:] += bias
-    path = create_path(0, len(sealed.definition.features))
+    path = create_path(0, code_count)
     if state.path_limit and path_scale:
-        row = path_scale / FOLD_COUNT * sum_rows(create_fold_models(model.linear_paths[task]))
+        row = path_scale / FOLD_COUNT * sum_rows(create_fold_models(model.linear_paths[output]))
         row[LIMIT_INDEX] = abs(path_scale) * state.path_limit
         path = row[None].astype(np.float32)
     return head.astype(np.float32), path

@@ -8,13 +8,14 @@ Inside this module, embeddings are divided by their mean norm, and weights are m
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from mtfed.codec import Model, Vector, get_head, get_training_head, split_head
+from mtfed.codec.outputs import split_model
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.lending import Prior, create_prior
 from mtfed.learning.linear_algebra import (
@@ -26,7 +27,8 @@ from mtfed.learning.linear_algebra import (
 )
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.learning import TaskState
+from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
@@ -39,9 +41,7 @@ from mtfed.tasks.statistics import (
     PROBE_COUNT,
     Doubles,
     TaskStatistics,
-    average_outputs,
     compute_noise_scale,
-    list_outputs,
 )
 
 WARMUP_ROUND_COUNT = 2
@@ -123,60 +123,25 @@ def update_heads(
     sums: Mapping[str, TaskStatistics],
     delivered: Mapping[str, float],
 ) -> dict[str, FreshHead]:
-    """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
-    outputs = {
-        task: [add_surplus_noise(plan, task, terms, delivered[task]) for terms in list_outputs(statistics)]
-        for task, statistics in sums.items()
+    """Return the next state of each output in `sums`. `delivered` has each task's fraction of subjects."""
+    fractions = {output: delivered[get_task_name(output)] for output in sums}
+    sums = {
+        output: add_surplus_noise(plan, get_task_name(output), terms, fractions[output])
+        for output, terms in sums.items()
     }
-    sums = {task: average_outputs(np.stack(records)) for task, records in outputs.items()}
     pooled_row = sum(
-        (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
+        (sums[output]["head"]["bias_curvatures"] for output in sorted(sums)), np.zeros(layout.head_size)
     )
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
     assumed_norm = get_state(plan).embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
-
-    def update_output(task: str, index: int) -> FreshHead:
-        state = get_state(plan).get_task(task).select_output(index, len(outputs[task]))
-        heads, training_heads = (
-            {**group, task: np.atleast_2d(group[task])[index]} if task in group else group
-            for group in (parent.heads, parent.training_heads)
-        )
-        model = Model(parent.encoder, heads, training_heads)
-        return _update_head(
-            layout,
-            plan,
-            model,
-            task,
-            state,
-            outputs[task][index],
-            pooled_mean,
-            delivered[task],
-            has_norm=has_norm,
-        )
-
+    parent = split_model(parent)
     return {
-        task: _join_outputs([update_output(task, index) for index in range(len(outputs[task]))])
-        for task in sums
+        output: _update_head(
+            layout, plan, parent, output, terms, pooled_mean, fractions[output], has_norm=has_norm
+        )
+        for output, terms in sums.items()
     }
-
-
-def _join_outputs(outputs: Sequence[FreshHead]) -> FreshHead:
-    """The outputs of a head share their units. With several, it has no one direction to lend."""
-    if len(outputs) == 1:
-        return outputs[0]
-    states = [output.state for output in outputs]
-    return FreshHead(
-        head=np.stack([output.head for output in outputs]),
-        training_head=np.stack([output.training_head for output in outputs]),
-        state=replace(
-            max(states, key=lambda state: state.unit_factor or 1),
-            steps=tuple(map(b"".join, zip(*(state.steps for state in states), strict=True))),
-            output_variance=0.0,
-        ),
-        squared_error=math.fsum(output.squared_error for output in outputs) / len(outputs),
-        lending_tasks=outputs[0].lending_tasks,
-    )
 
 
 def add_surplus_noise(
@@ -211,14 +176,18 @@ def _get_largest_noise_scale(sums: Mapping[str, TaskStatistics]) -> float:
     return max(map(compute_noise_scale, sums.values()), default=NOISE_SCALE)
 
 
-def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: TaskStatistics) -> float:
+def _get_settings(plan: RoundPlan, output: str) -> TaskSettings:
+    return plan.settings.tasks[get_task_name(output)]
+
+
+def _adapt_unit_factor(plan: RoundPlan, output: str, state: TaskState, terms: TaskStatistics) -> float:
     """Return the next `unit_factor`, at which the bound biases the gradient about as much as the noise does.
 
     A binary error is at most 1, so only a subject with several rows can exceed the bound.
     """
-    settings, noise_scale = plan.settings.tasks[task], compute_noise_scale(terms)
+    settings, noise_scale = _get_settings(plan, output), compute_noise_scale(terms)
     is_continuous = create_task_type(settings).is_continuous
-    if not is_continuous and task in plan.budget_only_tasks:
+    if not is_continuous and get_task_name(output) in plan.budget_only_tasks:
         noise_scale = max(_BUDGET_NOISE_FRACTION * noise_scale, NOISE_SCALE)
     target = _CLIPPED_NOISE_RATIO * noise_scale
     excess = float(terms["clipped_sum"])
@@ -232,30 +201,34 @@ def _update_head(
     layout: Layout,
     plan: RoundPlan,
     parent: Model,
-    task: str,
-    state: TaskState,
+    output: str,
     terms: TaskStatistics,
     pooled_mean: Doubles,
     delivered_fraction: float,
     *,
     has_norm: bool,
 ) -> FreshHead:
-    settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
-    training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
+    settings, subject_count = _get_settings(plan, output), max(float(terms["subject_count"]), 1)
+    training_head = get_training_head(layout, parent, output) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
     split_head(training_head).weights[0] *= (
         1 - plan.settings.aggregation.unquantized_decay_ratio * get_directive(plan).weight_decay
     )
-    if task not in parent.heads:
-        state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
-    head: Vector | Doubles = get_head(layout, parent, task)
-    prior = create_prior(layout, plan, parent, task).scale_precision(
-        _compute_prior_weight(plan, task, subject_count / delivered_fraction)
+    state = (
+        get_state(plan).get_task(output)
+        if output in parent.heads
+        else TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
+    )
+    head: Vector | Doubles = get_head(layout, parent, output)
+    prior = create_prior(layout, plan, parent, output).scale_precision(
+        _compute_prior_weight(plan, get_task_name(output), subject_count / delivered_fraction)
     )
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
     squared_error = max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR)
-    if task in plan.budget_only_tasks and not state.warmup_round_count:  # A late round is cheap and noisy.
-        previous = get_state(plan).squared_errors.get(task, squared_error)
+    if (
+        get_task_name(output) in plan.budget_only_tasks and not state.warmup_round_count
+    ):  # A late round is cheap and noisy.
+        previous = get_state(plan).squared_errors.get(output, squared_error)
         squared_error = previous + compute_head_rate(settings, get_directive(plan).rate) * (
             squared_error - previous
         )
@@ -279,23 +252,23 @@ def _update_head(
     elif state.row_ratio and has_norm:  # Else the terms had provisional units.
         step, output_variance = _compute_step(
             plan,
-            task,
+            output,
             head,
-            create_probes(head, get_training_head(layout, parent, task), state),
+            create_probes(head, get_training_head(layout, parent, output), state),
             terms,
             prior,
             pooled_mean,
         )
         head = head + compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
-        split_head(head).bias[0] += _compute_bias_step(plan, task, terms, delivered_fraction)
+        split_head(head).bias[0] += _compute_bias_step(plan, output, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
     elif not state.steps and (cycle := get_state(plan).cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if split_head(training_head).weights[0].any() else head
-    if task in parent.heads:
-        state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
+    if output in parent.heads:
+        state = replace(state, unit_factor=_adapt_unit_factor(plan, output, state, terms))
     mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
     state = replace(
         state,
@@ -323,7 +296,7 @@ def _compute_prior_weight(plan: RoundPlan, task: str, weight_sum: float) -> floa
 
 def _compute_step(
     plan: RoundPlan,
-    task: str,
+    output: str,
     head: Vector | Doubles,
     probes: Doubles,
     task_terms: TaskStatistics,
@@ -333,8 +306,8 @@ def _compute_step(
     """Return a step that keeps the mean output, and the outputs' variance."""
     state, size = get_state(plan), len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
-    error_unit, curvature_unit = create_task_type(plan.settings.tasks[task]).get_units(
-        state.squared_errors.get(task), state.get_task(task)
+    error_unit, curvature_unit = create_task_type(_get_settings(plan, output)).get_units(
+        state.squared_errors.get(output), state.get_task(output)
     )
     norm = state.embedding_norm or 1.0
     weights = norm * split_head(head).weights[0].astype(np.float64)
@@ -356,7 +329,7 @@ def _compute_step(
     hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
     hessian = clip_eigenvalues(hessian)
 
-    label_unit = state.get_task(task).label_unit
+    label_unit = state.get_task(output).label_unit
     damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit / label_unit
     damped = (
         hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
@@ -367,7 +340,7 @@ def _compute_step(
     step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
 
     step = _limit_step(
-        step, weights, label_unit * create_task_type(plan.settings.tasks[task]).maximum_step_norm
+        step, weights, label_unit * create_task_type(_get_settings(plan, output)).maximum_step_norm
     )
 
     probed_weights = multiply_arrays(probes, weights)
@@ -377,16 +350,18 @@ def _compute_step(
     return np.append(step / norm, -compute_dot(mean, step)), output_variance
 
 
-def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delivered_fraction: float) -> float:
+def _compute_bias_step(
+    plan: RoundPlan, output: str, terms: TaskStatistics, delivered_fraction: float
+) -> float:
     """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
 
     The encoder and the weights move the mean output in every round. At the head's falling rate, the bias
     would lag them however exact its gradient is. See journal/low-mean-risk.md.
     """
-    settings = plan.settings.tasks[task]
-    error, noise_variance = _estimate_bias_error(plan, task, terms)
+    settings = _get_settings(plan, output)
+    error, noise_variance = _estimate_bias_error(plan, output, terms)
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
-    label_unit = get_state(plan).get_task(task).label_unit
+    label_unit = get_state(plan).get_task(output).label_unit
     drift_variance = label_unit * label_unit * create_task_type(settings).bias_drift_variance + max(
         error * error - 16 * noise_variance, 0
     )
@@ -398,10 +373,10 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: TaskStatistics, delive
     return -delivered_fraction * gain * error
 
 
-def _estimate_bias_error(plan: RoundPlan, task: str, terms: TaskStatistics) -> tuple[float, float]:
+def _estimate_bias_error(plan: RoundPlan, output: str, terms: TaskStatistics) -> tuple[float, float]:
     """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
-    settings, state = plan.settings.tasks[task], get_state(plan).get_task(task)
-    squared_error, noise_scale = get_state(plan).squared_errors.get(task), compute_noise_scale(terms)
+    settings, state = _get_settings(plan, output), get_state(plan).get_task(output)
+    squared_error, noise_scale = get_state(plan).squared_errors.get(output), compute_noise_scale(terms)
     error_unit, curvature_unit = create_task_type(settings).get_units(squared_error, state)
     curvature = curvature_unit * _get_bias_curvature(terms)
     row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.

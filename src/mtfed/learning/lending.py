@@ -11,12 +11,14 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from mtfed.codec import Model, get_training_head, split_head
-from mtfed.learning.affinity import get_declared_affinity, select_lending_tasks
+from mtfed.codec import Model, get_training_head
+from mtfed.codec.outputs import join_heads
+from mtfed.learning.affinity import compute_direction, get_declared_affinity, select_lending_tasks
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.linear_algebra import invert_matrix, multiply_arrays
 from mtfed.learning.weights import normalize_weights
 from mtfed.protocol.definition import Layout
+from mtfed.protocol.outputs import get_output_index, get_task_name
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import Doubles
@@ -54,13 +56,14 @@ class Prior:
         ) / self.variance
 
 
-def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Prior:
-    """Return the prior of the weights of `task`, for embeddings that are scaled to a mean norm of 1."""
+def create_prior(layout: Layout, plan: RoundPlan, base: Model, output: str) -> Prior:
+    """Return the prior of an output's weights, for embeddings with a mean norm of 1. `base` is by output."""
+    task, heads = get_task_name(output), join_heads(base.heads)
     state, tasks, strength = get_state(plan), plan.settings.tasks, plan.settings.training.lending_strength
     lenders = tuple(
         name
         for name in select_lending_tasks(task, state.affinity, get_directive(plan).event_counts)
-        if strength and name in base.heads and state.get_task(name).output_variance
+        if strength and name in heads and state.get_task(name).output_variance
     )
     affinities = [min(max(state.affinity[task][name], -1), 1) for name in lenders]
     squares = [affinity * affinity for affinity in affinities]
@@ -79,23 +82,19 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
         np.zeros((len(lenders), layout.head_size - 1)),
         0.0,
     )
+    sign = float(np.sign(create_task_type(tasks[task]).direction_weights[get_output_index(output)]))
     for index, (name, affinity, ratio) in enumerate(zip(lenders, affinities, event_ratios, strict=True)):
         deviation = math.sqrt(state.get_task(name).output_variance + _MINIMUM_OUTPUT_VARIANCE)
-        direction = (
-            split_head(base.heads[name]).weights[0].astype(np.float64)
-            * (state.embedding_norm or 1)
-            / deviation
-        )
+        direction = compute_direction(tasks[name], heads[name]) * (state.embedding_norm or 1) / deviation
         factors[index] = math.sqrt(strength * max(squares) * shares[name]) * direction
         if get_declared_affinity(tasks, task, name) is not None:
             # Two tasks of one size would pull each other in a loop.
-            declared = min(strength, 1) * affinity * max(1 - ratio, 0)
+            declared = sign * min(strength, 1) * affinity * max(1 - ratio, 0)
             mean += shares[name] * declared * direction
             reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
-    reliability = get_directive(plan).event_counts[task] / (
-        get_directive(plan).event_counts[task] + _HALF_RELIABLE_EVENT_COUNT
-    )
-    own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
+    event_count = get_directive(plan).estimate_output_events(output)
+    reliability = event_count / (event_count + _HALF_RELIABLE_EVENT_COUNT)
+    own = get_training_head(layout, base, output)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
     is_continuous = create_task_type(tasks[task]).is_continuous
     label_unit = state.get_task(task).label_unit
@@ -103,7 +102,7 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     # A subject's rows are correlated. For an outcome, the widened unit shows by how much.
     design_effect = max(
-        state.get_task(task).row_ratio if is_continuous else state.get_task(task).unit_factor or 1, 1
+        state.get_task(task).row_ratio if is_continuous else state.get_task(output).unit_factor or 1, 1
     )
     variance, scale = (
         _WEIGHT_VARIANCE / design_effect * (1 - reduction) / dispersion,

@@ -16,7 +16,7 @@ from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.validation import BestVersion, ValidationScope, ValidationSummary
 from mtfed.tasks import create_task_type
-from mtfed.tasks.statistics import TaskStatistics
+from mtfed.tasks.statistics import TaskStatistics, list_outputs
 
 _MINIMUM_SCORE_DROP = 0.02
 _STANDARD_ERROR_COUNT = 2.0
@@ -61,7 +61,11 @@ def collect_validations(state: LearnerState, sealed: SealedRound) -> dict[str, T
 
 
 def _summarize_reports(sealed: SealedRound, task: str) -> ValidationSummary | None:
-    plan, terms, member_counts = sealed.plan, sealed.sums.tasks[task], sealed.member_counts[task]
+    plan, terms, member_counts = (
+        sealed.plan,
+        list_outputs(sealed.sums.outputs[task])[0],
+        sealed.member_counts[task],
+    )
     subject_counts = {site_id: member_counts[site_id] for site_id in sealed.task_sites[task]}
     total_count = sum(member_counts.values()) + sum(
         max(counts.get(task, 0) - member_counts.get(site_id, 0), 0)
@@ -69,7 +73,7 @@ def _summarize_reports(sealed: SealedRound, task: str) -> ValidationSummary | No
     )
     share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
     return create_task_type(plan.settings.tasks[task]).summarize_validation(
-        terms,
+        sealed.sums.outputs[task],
         coverage=_count_reported_subjects(terms, subject_counts) / total_count,
         is_masked=plan.masking is not None,
         noise_ratio=share_count / plan.reporting_site_counts[task],

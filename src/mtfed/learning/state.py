@@ -1,6 +1,7 @@
 """The learner's state, which each manifest passes to the next plan. It is not part of the model hash."""
 
-from collections.abc import Mapping
+import math
+from collections.abc import Mapping, Sequence
 from typing import Any, Final, Literal
 
 import msgspec
@@ -25,6 +26,13 @@ from mtfed.protocol.finishing import FinishingState, PathState
 from mtfed.protocol.label_checks import LabelReference
 from mtfed.protocol.learning import CycleReason, TaskState
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.outputs import (
+    OutputName,
+    get_output_index,
+    get_task_name,
+    group_outputs,
+    list_output_names,
+)
 from mtfed.protocol.validation import BestVersion, PairedGain, ValidationSummary
 
 STATE_VERSION: Final = 1
@@ -134,12 +142,31 @@ class Cycle(Struct, frozen=True, kw_only=True):
 class TaskRecord(Struct, frozen=True, kw_only=True):
     """All state of one task. A round changes it only if the task has its quorum (P4)."""
 
+    outputs: "tuple[TaskRecord, ...]" = ()
+    """Those of a head with several outputs. The other fields then have their means, or the first one's."""
     head: TaskState = TaskState()
     squared_error: Positive | UnsetType = UNSET
     """The mean squared difference of the task's training head and its targets."""
     path: PathState | UnsetType = UNSET
     finishing: FinishingState | UnsetType = UNSET
     """Both may be those of an earlier cycle."""
+
+    def get_output(self, output: str) -> "TaskRecord":
+        is_whole = output == get_task_name(output) or not self.outputs
+        return self if is_whole else self.outputs[get_output_index(output)]
+
+
+def _join_records(records: Sequence[TaskRecord]) -> TaskRecord:
+    first, *others = records
+    if not others:
+        return first
+    variance = math.fsum(record.head.output_variance for record in records) / len(records)
+    return replace(
+        first,
+        outputs=tuple(records),
+        head=replace(first.head, steps=(), output_variance=variance),
+        squared_error=math.fsum(record.squared_error or 0 for record in records) / len(records) or UNSET,
+    )
 
 
 class Incumbent(Struct, frozen=True, kw_only=True):
@@ -188,7 +215,7 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     """By task and site: the subjects that the site's last sum had room for, if it registered more."""
 
     # `aggregation` writes these.
-    label_references: dict[Name, LabelReference] = {}
+    label_references: dict[OutputName, LabelReference] = {}
     withholding_counts: dict[Name, PositiveCount] = {}
     """The sites that withheld each task in the last round."""
     removed_heads: dict[Name, Count] = {}
@@ -200,13 +227,18 @@ class LearnerState(Struct, frozen=True, kw_only=True):
 
     @property
     def squared_errors(self) -> dict[str, float]:
-        return {task: record.squared_error for task, record in self.tasks.items() if record.squared_error}
+        """By task, and by output."""
+        records = dict(self.tasks)
+        for task, record in self.tasks.items():
+            records.update(zip(list_output_names(task, len(record.outputs)), record.outputs, strict=True))
+        return {name: record.squared_error for name, record in records.items() if record.squared_error}
 
-    def get_record(self, task: str) -> TaskRecord:
-        return self.tasks.get(task, TaskRecord())
+    def get_record(self, name: str) -> TaskRecord:
+        """Return that of a task or of an output. The other accessors also take both."""
+        return self.tasks.get(get_task_name(name), TaskRecord()).get_output(name)
 
-    def get_served_record(self, task: str) -> TaskRecord:
-        return (self.incumbent or self).tasks.get(task, TaskRecord())
+    def get_served_record(self, name: str) -> TaskRecord:
+        return (self.incumbent or self).tasks.get(get_task_name(name), TaskRecord()).get_output(name)
 
     def has_head(self, task: str) -> bool:
         """Return whether the task has met its quorum in a training round of the model that is trained."""
@@ -229,9 +261,12 @@ class LearnerState(Struct, frozen=True, kw_only=True):
         return (state := self.get_finishing(task)) is not None and state.is_complete
 
     def replace_task_fields(self, name: str, values: Mapping[str, object]) -> "LearnerState":
-        """Return a state in which the `TaskRecord` field `name` has `values`, which are by task."""
-        records = {task: replace(self.get_record(task), **{name: value}) for task, value in values.items()}
-        return replace(self, tasks=self.tasks | records)
+        """Return a state in which the `TaskRecord` field `name` has `values`, which are by output."""
+        records = {
+            output: replace(self.get_record(output), **{name: value}) for output, value in values.items()
+        }
+        joined = {task: _join_records(parts) for task, parts in group_outputs(records).items()}
+        return replace(self, tasks=self.tasks | joined)
 
 
 def read_state(manifest: Manifest) -> LearnerState:

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from mtfed.codec import Vector
-from mtfed.tasks.statistics import TaskStatistics, average_outputs
+from mtfed.protocol.outputs import list_output_names
+from mtfed.tasks.statistics import TaskStatistics, average_outputs, list_outputs
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,5 +25,20 @@ class RoundSums:
 
     @cached_property
     def tasks(self) -> dict[str, TaskStatistics]:
-        """One record for each task of `outputs`: the mean over its head's outputs."""
-        return {task: average_outputs(statistics) for task, statistics in self.outputs.items()}
+        """One record for each task of `outputs`: the mean over its head's outputs, with all its subjects."""
+        means = {task: average_outputs(statistics) for task, statistics in self.outputs.items()}
+        for task, terms in means.items():
+            if "subject_count" in (terms.dtype.names or ()):
+                terms["subject_count"] = self.outputs[task]["subject_count"].max()
+        return means
+
+    @cached_property
+    def records(self) -> dict[str, TaskStatistics]:
+        """The record of each output, by its name."""
+        return {
+            output: terms
+            for task, statistics in self.outputs.items()
+            for output, terms in zip(
+                list_output_names(task, statistics.size), list_outputs(statistics), strict=True
+            )
+        }

@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import amend_step, derive_sign_seed, encode_step
+from mtfed.codec.outputs import join_heads
 from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.counts import compute_noise_ratio, list_subject_counts
@@ -37,8 +38,9 @@ from mtfed.learning.weights import (
 )
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.outputs import get_task_name, select_outputs
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.tasks import create_task_type
+from mtfed.tasks import create_task_type, split_tasks
 
 OptimizerFactory = Callable[[RoundPlan], Sequence[Transform]]
 
@@ -78,11 +80,11 @@ class TrainingPhase:
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state = get_state(plan)
-        task_states = {task: state.get_task(task) for task in directive.loss_weights}
-        path_states = {
-            task: path for task, path in get_directive(plan).path_states.items() if task in task_states
-        }
-        return replace(directive, task_states=task_states, path_states=path_states)
+        return replace(
+            directive,
+            task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
+            path_states=select_outputs(get_directive(plan).path_states, directive.loss_weights),
+        )
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         plan, sums = sealed.plan, sealed.sums
@@ -94,15 +96,17 @@ class TrainingPhase:
             for task in sums.tasks
         }
         fresh_heads = update_heads(
-            sealed.definition.layout, plan, sealed.parent, sums.outputs, step_fractions
+            sealed.definition.layout, plan, sealed.parent, sums.records, step_fractions
         )
-        fresh_heads = {task: _record_label_scale(sealed, task, head) for task, head in fresh_heads.items()}
+        fresh_heads = {
+            output: _record_label_scale(sealed, output, head) for output, head in fresh_heads.items()
+        }
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
         state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
         step = Step(
             data=amend_step(sealed.definition.layout, data, heads={}, linear_paths=paths),
             optimizer_state=optimizer_state,
-            changed_heads={task: head.lending_tasks for task, head in fresh_heads.items()},
+            changed_heads={get_task_name(output): head.lending_tasks for output, head in fresh_heads.items()},
         )
         return step, replace(
             state,
@@ -114,8 +118,10 @@ class TrainingPhase:
                 is_encoder_withheld=_is_encoder_untrained(plan, sums),
             ),
             confirmed_counts=confirmed_counts,
-            affinity=update_affinity(plan, {task: head.head for task, head in fresh_heads.items()}),
-            embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
+            affinity=update_affinity(
+                plan, join_heads({output: head.head for output, head in fresh_heads.items()})
+            ),
+            embedding_norm=measure_embedding_norm(plan, sums.records) or UNSET,
         )
 
     def _encode_step(self, sealed: SealedRound, heads: Mapping[str, FreshHead]) -> tuple[bytes, bytes]:
@@ -136,8 +142,8 @@ class TrainingPhase:
             subspace=plan.code.subspace,
             coefficients=encoder_step.delta,
             parent_factors=encoder_step.parent_factors,
-            heads={task: head.head for task, head in heads.items()},
-            training_heads={task: head.training_head for task, head in heads.items()},
+            heads=join_heads({output: head.head for output, head in heads.items()}),
+            training_heads=join_heads({output: head.training_head for output, head in heads.items()}),
             sign_seed=derive_sign_seed(sealed.definition.seed, plan.round_number, "downlink"),
             bits=plan.downlink_bits,
             thread_count=sealed.thread_count,
@@ -159,6 +165,10 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
     exponent = context.settings.aggregation.task_weight_exponent
     task_weights = compute_task_weights(effective_counts, event_counts, exponent, code_count=code_count)
     return Directive(state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0)
+
+
+def list_site_outputs(directive: TrainingDirective) -> list[str]:
+    return list(split_tasks({task: directive.tasks[task] for task in directive.loss_weights}))
 
 
 def _request_label_scales(directive: Directive, context: PlanningContext) -> Directive:
@@ -219,8 +229,7 @@ def _compute_step_fraction(
 
 def _advance_tasks(state: LearnerState, fresh_heads: Mapping[str, FreshHead]) -> LearnerState:
     """Return `state` with what the next step of each of `fresh_heads` needs."""
-    records = {
-        task: replace(state.get_record(task), head=head.state, squared_error=head.squared_error)
-        for task, head in fresh_heads.items()
-    }
-    return replace(state, tasks=state.tasks | records)
+    state = state.replace_task_fields("head", {output: head.state for output, head in fresh_heads.items()})
+    return state.replace_task_fields(
+        "squared_error", {output: head.squared_error for output, head in fresh_heads.items()}
+    )

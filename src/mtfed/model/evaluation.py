@@ -1,6 +1,7 @@
 """Running a version on a dataset."""
 
 import contextlib
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -11,6 +12,8 @@ from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head, split_head
+from mtfed.codec.heads import list_output_counts
+from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.sparse_rows import RowFeatures
 from mtfed.model.encoders.batches import Batch, gather_features
@@ -18,6 +21,7 @@ from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.outputs import list_output_names
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.tasks import create_task_type
@@ -40,7 +44,17 @@ def evaluate_model(
     names = [name for name in tasks if name in dataset.labels]
     encoder = load_encoder(definition, device=device)
     outputs = compute_outputs(encoder, model, names, dataset.features, report_progress=report_progress)
-    return score_outputs(dict(zip(names, outputs.T, strict=True)), tasks, dataset)
+    return score_outputs(split_columns(outputs, model, names), tasks, dataset)
+
+
+def split_columns(outputs: Vector, model: Model, task_names: Iterable[str]) -> dict[str, Vector]:
+    """Return each task's part of `compute_outputs`: a vector, or a matrix for a head with several outputs."""
+    parts, stop = {}, 0
+    for name in task_names:
+        shape = model.heads[name].shape[:-1] if name in model.heads else ()
+        start, stop = stop, stop + math.prod(shape)
+        parts[name] = outputs[:, start:stop].reshape(len(outputs), *shape)
+    return parts
 
 
 def score_outputs(
@@ -67,12 +81,13 @@ def compute_outputs(
     """Return logits or standardized values, `[row_count, output_count]`, for `rows` (default: all)."""
     if rows is None:
         rows = np.arange(len(features))
-    names, stop = list(task_names), 0
+    counts, stop = list_output_counts(model.heads) or {}, 0
+    names = [name for task in task_names for name in list_output_names(task, counts.get(task, 1))]
+    model = split_model(model)
     heads = torch.from_numpy(stack_heads(encoder.layout, model, names)).to(encoder.device)
     path_indexes = [index for index, name in enumerate(names) if name in model.linear_paths]
     paths = torch.tensor(np.array([model.linear_paths[names[index]][0] for index in path_indexes]))
-    first_columns = np.cumsum([0, *(len(stack_heads(encoder.layout, model, [name])) for name in names)])
-    path_columns = torch.from_numpy(first_columns[path_indexes])
+    path_columns = torch.tensor(path_indexes, dtype=torch.long)
 
     def score_batch(batch: Batch) -> Vector:
         values = torch.addmm(split_head(heads).bias, encoder.embed(batch), split_head(heads).weights.T).cpu()

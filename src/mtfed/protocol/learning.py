@@ -1,26 +1,28 @@
 """The settings and per-round values of the learning algorithm."""
 
 import enum
+from itertools import pairwise
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, UnsetType
-from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
 from mtfed.protocol.finishing import FinishingState, PathState
 from mtfed.protocol.label_checks import LabelCheck
+from mtfed.protocol.outputs import OutputName
 from mtfed.protocol.validation import ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
 """By task and field: the lengths of the vectors that a round adds to the task's statistics."""
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
+Horizon = Annotated[float, Meta(ge=0.01, le=10_000)]
 
 _NARROW_LABEL_FACTOR = 1.4
 
 
 class TaskSettings(Struct, frozen=True, kw_only=True):
-    type: Literal["binary", "regression"]
+    type: Literal["binary", "regression", "multiclass", "ordinal", "time_to_event"]
     quorum: PositiveCount | None = None
     """It overrides the default head quorum."""
     mean: Finite = 0.0
@@ -32,10 +34,26 @@ class TaskSettings(Struct, frozen=True, kw_only=True):
     """The expected correlation of this task's risk with other tasks' risks. It is the affinity's prior."""
     definition: Annotated[str, Meta(max_length=4096)] | UnsetType = UNSET
     """A key of `Settings.definitions`. In federation.toml, it may be the path of a definition's file."""
+    classes: Annotated[tuple[Name, ...], Meta(min_length=3, max_length=32)] | UnsetType = UNSET
+    """Those of a multiclass or an ordinal task. A label is an index into them."""
+    horizons_days: Annotated[tuple[Horizon, ...], Meta(min_length=1, max_length=16)] | UnsetType = UNSET
+    """The times after the prediction by which a time_to_event task predicts the risk."""
+
+    def __post_init__(self) -> None:
+        for key, types in (("classes", ("multiclass", "ordinal")), ("horizons_days", ("time_to_event",))):
+            if (getattr(self, key) is UNSET) == (self.type in types):
+                raise ValueError(
+                    f"a {self.type} task {'needs' if self.type in types else 'cannot have'} `{key}`"
+                )
+        if self.classes and len(set(self.classes)) < len(self.classes):
+            raise ValueError(f"`classes` must be distinct, but are {list(self.classes)}")
+        if self.horizons_days and any(later < 1.001 * days for days, later in pairwise(self.horizons_days)):
+            raise ValueError(f"`horizons_days` must increase, but are {list(self.horizons_days)}")
 
     def list_forbidden_changes(self, new: "TaskSettings") -> list[str]:
         """Return the keys that `new` changes, although they fix the meaning of the task's trained head."""
-        return [key for key in ("type", "mean", "std") if getattr(self, key) != getattr(new, key)]
+        keys = ("type", "mean", "std", "classes", "horizons_days")
+        return [key for key in keys if getattr(self, key) != getattr(new, key)]
 
 
 class TrainingSettings(Struct, frozen=True, kw_only=True):
@@ -114,11 +132,6 @@ class TaskState(Struct, frozen=True, kw_only=True):
         """The factor on each constant that assumes targets with a deviation of about 1."""
         return min(_NARROW_LABEL_FACTOR * (self.label_deviation or 1), 1.0)
 
-    def select_output(self, index: int, output_count: int) -> "TaskState":
-        """Return the state of one output. Each of `steps` has the directions of all outputs in turn."""
-        size = len(self.steps[0]) // output_count if self.steps else 0
-        return replace(self, steps=tuple(step[index * size : (index + 1) * size] for step in self.steps))
-
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The coordinator's input to one site's local training in one round."""
@@ -139,13 +152,13 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
     extra_fields: ExtraFields = {}
-    label_checks: dict[Name, LabelCheck] = {}
+    label_checks: dict[OutputName, LabelCheck] = {}
     """It also has the tasks that the site withholds."""
-    squared_errors: dict[Name, Positive] = {}
-    task_states: dict[Name, TaskState] = {}
-    path_states: dict[Name, PathState] = {}
+    squared_errors: dict[OutputName, Positive] = {}
+    task_states: dict[OutputName, TaskState] = {}
+    path_states: dict[OutputName, PathState] = {}
     """For the tasks whose linear path the round trains."""
-    finishing_states: dict[Name, FinishingState] = {}
+    finishing_states: dict[OutputName, FinishingState] = {}
     """For the tasks that the round finishes."""
     embedding_norm: Positive = 1.0
     validation_scopes: dict[Name, ValidationScope] = {}

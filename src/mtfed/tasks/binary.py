@@ -6,6 +6,7 @@ from typing import ClassVar
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from mtfed.protocol.learning import TaskState
 from mtfed.protocol.validation import ValidationMetrics, ValidationSummary
@@ -17,7 +18,7 @@ from mtfed.tasks.validation import MINIMUM_DENOMINATOR, compute_ratio, estimate_
 
 class BinaryTask(TaskType):
     loss_name = "logistic"
-    label_columns = ("boolean_value", "integer_value", "float_value")
+    label_columns: ClassVar[tuple[str, ...]] = ("boolean_value", "integer_value", "float_value")
     is_continuous = False
     maximum_step_norm = 2.0
     bias_drift_variance = 0.03
@@ -33,6 +34,10 @@ class BinaryTask(TaskType):
     maximum_curvature = 0.25
     _REFERENCE_SQUARED_ERROR = 0.15
     """A task with this squared error has loss scale 1, and a rarer outcome has a higher one."""
+
+    @staticmethod
+    def find_valid_values(values: Values) -> NDArray[np.bool_]:
+        return np.isin(values, (0, 1))
 
     def get_units(self, squared_error: float | None, state: TaskState) -> tuple[float, float]:
         factor = state.unit_factor or 1.0

@@ -54,6 +54,19 @@ def compute_signed_ranks(keys: NDArray[Any], weights: Values) -> Values:
     return ranks[indexes]
 
 
+def compute_concordance(scores: Values, durations: Values, is_observed: NDArray[np.bool_]) -> float | None:
+    """Return Harrell's C, or None without a pair. A row that is censored at an event's time outlasts it."""
+    time_ranks = 2 * np.unique(durations, return_inverse=True)[1] + ~is_observed
+    score_ranks, pair_count, concordance = np.unique(scores, return_inverse=True)[1], 0.0, 0.0
+    for bit in range(int(time_ranks.max()).bit_length()):  # The pairs whose highest differing bit this is.
+        blocks, is_later = time_ranks >> bit + 1, (time_ranks >> bit & 1).astype(np.float64)
+        is_earlier = is_observed & (is_later == 0)
+        ranks = compute_signed_ranks(blocks * len(scores) + score_ranks, is_later)
+        concordance += (ranks - compute_signed_ranks(blocks, is_later))[is_earlier].sum()
+        pair_count += np.bincount(blocks, is_later)[blocks[is_earlier]].sum()
+    return float(0.5 + concordance / pair_count / 2) if pair_count else None
+
+
 def compute_design_effect(values: Values, subject_ids: NDArray[np.int64]) -> float:
     """Return the factor by which the correlation of a subject's rows raises the variance of the mean.
 

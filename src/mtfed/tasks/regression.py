@@ -6,6 +6,7 @@ from typing import ClassVar
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from mtfed.protocol.learning import TaskState
 from mtfed.protocol.validation import ValidationMetrics, ValidationSummary
@@ -41,6 +42,10 @@ class RegressionTask(TaskType):
     """A task with this squared error has loss scale 1."""
     _MINIMUM_DISPERSION = 0.3
     """It keeps a nearly deterministic label from dominating the encoder."""
+
+    @staticmethod
+    def find_valid_values(values: Values) -> NDArray[np.bool_]:
+        return np.isfinite(values)
 
     def get_units(self, squared_error: float | None, state: TaskState) -> tuple[float, float]:
         """The rows of a long stay all err in one direction, and clipping them would favor short stays."""

@@ -14,6 +14,8 @@ from mtfed.protocol.validation import SUM_NAMES, ValidationMetrics, ValidationSu
 from mtfed.tasks.metrics import Values
 from mtfed.tasks.statistics import COUNT_NAMES, Doubles, TaskStatistics
 
+Labels = NDArray[np.float32]
+
 _SHARED_NOISE_SITE_COUNT = 4
 """A full set of the shares of noise in a masked sum has about the variance of this many sites' own."""
 
@@ -41,6 +43,25 @@ class TaskType(ABC):
     validation_noise_scales: ClassVar[Mapping[str, float]]
     """The standard deviation of a site's constant noise in each sum of its `ValidationReport`."""
 
+    @staticmethod
+    @abstractmethod
+    def find_valid_values(values: Values) -> NDArray[np.bool_]:
+        """Return which `values` of `label_columns` a task of this type can have."""
+
+    def describe_invalid_labels(self, labels: Labels) -> str | None:
+        """Return why some of `labels` do not fit this task's settings. They count as no labels."""
+        return None
+
+    @property
+    def prediction_names(self) -> tuple[str, ...]:
+        """The columns of `convert_outputs`. A task with one value for each row has none."""
+        return ()
+
+    @property
+    def direction_weights(self) -> tuple[float, ...]:
+        """The outputs' weights in the one direction that stands for the head in affinity and lending."""
+        return (1.0,)
+
     @property
     def output_count(self) -> int:
         return 1
@@ -50,8 +71,12 @@ class TaskType(ABC):
         """Those of a task with one output, as which a site trains each of this task's."""
         return self.settings
 
-    def split_labels(self, labels: NDArray[np.float32]) -> list[NDArray[np.float32]]:
-        """Return each output's labels, with NaN for a row that has none. Each needs a labelled row."""
+    def split_labels(self, labels: Labels) -> list[Labels]:
+        """Return each output's labels, with NaN for a row that has none."""
+        return [labels]
+
+    def list_outcomes(self, labels: Labels) -> list[Labels]:
+        """Return what each column of `convert_outputs` predicts, with NaN where it is unknown."""
         return [labels]
 
     @abstractmethod
@@ -71,7 +96,10 @@ class TaskType(ABC):
 
     @abstractmethod
     def convert_outputs(self, outputs: Values) -> Doubles:
-        """Convert outputs to probabilities, or to values in the labels' unit."""
+        """Convert outputs to probabilities, or to values in the labels' unit.
+
+        With `prediction_names`, `outputs` is `[row_count, output_count]`, and the result has those columns.
+        """
 
     def compute_metrics(self, outputs: Values, labels: Values) -> ValidationMetrics | None:
         """Return the exact metrics of the rows whose label is not NaN, or None if there is no such row."""

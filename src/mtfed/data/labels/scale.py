@@ -61,13 +61,16 @@ def has_clipped_mean(
 
 
 def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
-    """Return a message for each task whose labels have another unit, or would mostly be clipped."""
+    """Return a message for each task whose labels have another unit or other classes, or exceed its scale."""
     messages = {
         name: message
         for name in filter(tasks.__contains__, dataset.labels)
         if create_task_type(tasks[name]).is_continuous
         and (message := _describe_mismatch(dataset, name, tasks[name]))
     }
+    for name in filter(tasks.__contains__, dataset.labels):
+        if message := create_task_type(tasks[name]).describe_invalid_labels(dataset.labels[name]):
+            messages[name] = message
     return messages | find_conflicting_units(dataset.label_units, tasks)
 
 

@@ -42,6 +42,7 @@ from mtfed.data.store.label_kinds import read_label_kinds
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import track_progress
 from mtfed.tasks import TASK_TYPES
+from mtfed.tasks.time_to_event import EVENT_COLUMN, TimeToEventTask, encode_labels
 
 _LABEL_VALUE_COLUMNS = list(
     dict.fromkeys(name for kind in TASK_TYPES.values() for name in kind.label_columns)
@@ -230,16 +231,21 @@ class MedsReader:
             label = pl.coalesce(
                 *(pl.col(name).cast(pl.Float32) for name in columns), pl.lit(None, pl.Float32)
             )
-            table = table.select(*ROW_IDENTITY, label=label).drop_nulls("label").drop_nans()
+            has_events = issubclass(TASK_TYPES[task_type], TimeToEventTask) and table.height > 0
+            if has_events and EVENT_COLUMN not in table:
+                raise DataError(f"{path}: a {task_type} task needs values in column {EVENT_COLUMN}")
+            events = {EVENT_COLUMN: pl.col(EVENT_COLUMN).cast(pl.Boolean)} if has_events else {}
+            table = table.select(*ROW_IDENTITY, label=label, **events).drop_nulls("label").drop_nans()
             table = sort_rows(table)
         table = self.remove_placeholder_rows(table, f"rows of task {task}")
-        is_valid = (
-            table["label"].is_finite()
-            if TASK_TYPES[task_type].is_continuous
-            else table["label"].is_in([0.0, 1.0])
-        )
-        if not is_valid.all():
-            raise DataError(f"{path}: {table['label'].filter(~is_valid)[0]:g} is not a {task_type} label")
+        values = table["label"].to_numpy()
+        if len(invalid_values := values[~TASK_TYPES[task_type].find_valid_values(values)]):
+            raise DataError(f"{path}: {invalid_values[0]:g} is not a {task_type} label")
+        if has_events:
+            if count := table[EVENT_COLUMN].null_count():
+                raise DataError(f"{path}: {count} durations lack {EVENT_COLUMN}; set it to false if censored")
+            labels = encode_labels(values, table[EVENT_COLUMN].to_numpy())
+            table = table.drop(EVENT_COLUMN).with_columns(label=labels)
         if (conflicts := table.filter(IS_REPEATED_ROW, pl.col("label").diff() != 0)).height:
             subject_id, time = conflicts.select(ROW_KEY).row(0)
             raise DataError(f"{path}: subject_id {subject_id} has different labels at prediction_time {time}")

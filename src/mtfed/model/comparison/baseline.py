@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Model, Vector, create_initial_model, split_head
 from mtfed.data.dataset import Dataset, SiteDataset
+from mtfed.data.labels.outputs import split_labels
 from mtfed.model.definition import create_initial_snapshot
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import gather_features
@@ -25,6 +26,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.tasks import split_tasks
 
 _BATCH_SIZE = 128
 _AVERAGING_FRACTION = 0.25
@@ -62,7 +64,7 @@ class _Checkpoint:
 class LocalBaseline:
     """Trains with AdamW, and keeps for each task the checkpoint with the lowest validation loss.
 
-    Each candidate is run on all tasks together and on each task alone. Every task needs labels in both
+    Each candidate is run on all tasks together and on each task alone. Every output needs labels in both
     parts of the dataset.
     """
 
@@ -75,8 +77,13 @@ class LocalBaseline:
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
-        self._task_losses = {name: create_task_loss(settings) for name, settings in tasks.items()}
-        self._dataset = dataset
+        self._task_losses = {
+            name: create_task_loss(settings) for name, settings in split_tasks(tasks).items()
+        }
+        self._tasks = tasks
+        self._dataset = SiteDataset(
+            split_labels(dataset.training, tasks), split_labels(dataset.validation, tasks)
+        )
         self._best_checkpoints: dict[str, _Checkpoint] = {}
         if isinstance(self._encoder.module, BuiltinEncoder):
             self._initial_model = create_initial_model(definition.layout, definition.seed)
@@ -92,7 +99,10 @@ class LocalBaseline:
                 self._run_candidate(names, candidate)
 
     def compute_outputs(self, name: str, dataset: Dataset, rows: NDArray[np.intp]) -> Vector:
-        """Return the outputs of the best checkpoint of task `name`."""
+        """Return the outputs of the best checkpoint of task `name`, or of each of its outputs."""
+        if name not in self._task_losses:
+            outputs = split_tasks({name: self._tasks[name]})
+            return np.column_stack([self.compute_outputs(output, dataset, rows) for output in outputs])
         if name not in self._best_checkpoints:
             raise ConfigurationError(
                 f"every local model of task {name} has a NaN or infinite validation loss"

@@ -15,7 +15,9 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from mtfed.codec import split_head
+from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import SiteDataset
+from mtfed.data.labels.outputs import split_labels
 from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
@@ -24,7 +26,9 @@ from mtfed.model.inference.export import Export, shift_head
 from mtfed.model.inference.recalibration import select_labelled_rows, select_trained_heads
 from mtfed.model.losses import TaskLoss, create_task_loss
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.outputs import get_task_name
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.tasks import split_tasks
 from mtfed.tasks.metrics import compute_design_effect
 
 _BIAS_VARIANCES = {0.01: 0.45, 0.1: 0.45, 1.0: 0.1}
@@ -52,13 +56,16 @@ def adapt_export(
     report_progress: ProgressCallback = ignore_progress,
 ) -> Export:
     """Return `export` with each trained head adapted to its training and validation labels in `dataset`."""
-    definition, model = export.definition, export.model
+    definition, model, tasks = export.definition, split_model(export.model), export.manifest.settings.tasks
     check_trained_encoder(definition, model.encoder)
     encoder = load_encoder(definition, device=device)
-    misscaled_tasks = find_misscaled_tasks(dataset.training, export.manifest.settings.tasks)
+    misscaled_tasks = find_misscaled_tasks(dataset.training, tasks)
     for name, message in misscaled_tasks.items():
         warnings.warn(f"task {name} is not adapted: {message}", stacklevel=2)
-    names = [name for name in select_trained_heads(model, dataset) if name not in misscaled_tasks]
+    dataset = SiteDataset(split_labels(dataset.training, tasks), split_labels(dataset.validation, tasks))
+    names = [
+        name for name in select_trained_heads(model, dataset) if get_task_name(name) not in misscaled_tasks
+    ]
     for index, name in enumerate(names):
         report_progress("Adapting heads", index, len(names))
         selections = select_labelled_rows(dataset, name, row_count=_MAXIMUM_ROW_COUNT)
@@ -81,7 +88,7 @@ def adapt_export(
                 compute_outputs(encoder, model, [name], part.features, rows=rows) for part, rows in selections
             )
             outputs = torch.from_numpy(np.concatenate(list(parts), dtype=np.float64)[:, 0])
-        task_loss = create_task_loss(export.manifest.settings.tasks[name])
+        task_loss = create_task_loss(split_tasks(tasks)[name])
         change = fit_head_change(
             task_loss,
             embeddings=embeddings,

@@ -30,6 +30,7 @@ from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model, split_head
+from mtfed.codec.outputs import split_heads
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
 from mtfed.data.rules.records import DataRules, format_rules, read_rules
 from mtfed.data.rules.selection import PREVIOUS_RELEASE_RULES
@@ -50,6 +51,7 @@ from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, MtfedError, StorageError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.outputs import OutputName, get_output_index, get_task_name
 from mtfed.storage.files import (
     remove_path,
     replace_durably,
@@ -184,11 +186,11 @@ def shift_head(
     mean_label: float,
     mean_prediction: float,
 ) -> Export:
-    """Return `export` with `offset` added to the bias of `task`, and with a record of that.
+    """Return `export` with `offset` added to the bias of `task` or an output, and with a record of that.
 
     `weight_offsets` are relative to the federation's weights. Without them, the weights stay as they are.
     """
-    head, previous = export.model.heads[task], export.recalibrations.get(task)
+    head, previous = split_heads(export.model.heads)[task], export.recalibrations.get(task)
     federation_weights = previous.federation_weights if previous else ()
     offsets = previous.weight_offsets if previous else ()
     if weight_offsets is not None:
@@ -218,8 +220,8 @@ def write_export(output_directory: Path, export: Export) -> None:
         for key, value in safetensors.torch.load(definition.constants).items():
             tensors[f"encoder.{key}"] = value
     for task, head in model.heads.items():
-        tensors[f"heads.{task}.weight"] = torch.tensor(head[None, :-1])
-        tensors[f"heads.{task}.bias"] = torch.tensor(head[-1:])
+        tensors[f"heads.{task}.weight"] = torch.tensor(split_head(head).weights)
+        tensors[f"heads.{task}.bias"] = torch.tensor(split_head(head).bias)
     for task, path in model.linear_paths.items():
         tensors[f"heads.{task}.linear_path"] = torch.tensor(path)
     documents = {_DEFINITION_FILE_NAME: format_json(definition), _MANIFEST_FILE_NAME: format_json(manifest)}
@@ -324,7 +326,7 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
         tensors = safetensors.torch.load_file(path)
         encoder = _concatenate_tensors(tensors[f"encoder.{spec.name}"] for spec in definition.layout.tensors)
         heads = {
-            task: _concatenate_tensors(tensors[f"heads.{task}.{part}"] for part in ("weight", "bias"))
+            task: _join_head(tensors[f"heads.{task}.weight"], tensors[f"heads.{task}.bias"])
             for task in summary.head_names
         }
     except KeyError as error:
@@ -348,7 +350,7 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
     ]
     recalibrations: dict[str, Recalibration] = {}
     if _RECALIBRATION_FILE_NAME in summary.file_hashes:
-        recalibrations = _read_json(find_file(_RECALIBRATION_FILE_NAME), dict[Name, Recalibration])
+        recalibrations = _read_json(find_file(_RECALIBRATION_FILE_NAME), dict[OutputName, Recalibration])
     hashes = {
         _TENSORS_FILE_NAME: (hash_model(_restore_heads(path, model, recalibrations)), manifest.model_hash)
     }
@@ -376,9 +378,10 @@ def check_encoder_is_permitted(export: Export, permitted_encoder: str | None) ->
 
 def _restore_heads(path: Path, model: Model, recalibrations: Mapping[str, Recalibration]) -> Model:
     """Return the federation's version, after checking each changed head of the tensor file `path`."""
+    heads = split_heads(model.heads)
     for task, record in recalibrations.items():
         expected = record.compute_exported_values()
-        if task not in model.heads or not np.array_equal(model.heads[task][-len(expected) :], expected):
+        if task not in heads or not np.array_equal(heads[task][-len(expected) :], expected):
             raise VerificationError(
                 f"the head of task {task} in {path} is not the one that {_RECALIBRATION_FILE_NAME} "
                 "records; export or recalibrate the version again"
@@ -387,10 +390,16 @@ def _restore_heads(path: Path, model: Model, recalibrations: Mapping[str, Recali
     return model
 
 
-def _replace_head_suffix(model: Model, task: str, values: NDArray[np.floating]) -> Model:
-    head = model.heads[task].copy()
-    head[-len(values) :] = values
-    return replace(model, heads={**model.heads, task: head})
+def _replace_head_suffix(model: Model, output: str, values: NDArray[np.floating]) -> Model:
+    head = model.heads[get_task_name(output)].copy()
+    np.atleast_2d(head)[get_output_index(output), -len(values) :] = values
+    return replace(model, heads={**model.heads, get_task_name(output): head})
+
+
+def _join_head(weights: torch.Tensor, bias: torch.Tensor) -> Vector:
+    if bias.numel() > 1 and weights.shape[:-1] == bias.shape:
+        return np.column_stack([weights.float().numpy(), bias.float().numpy()])
+    return _concatenate_tensors([weights, bias])
 
 
 def _concatenate_tensors(tensors: Iterable[torch.Tensor]) -> Vector:

@@ -30,7 +30,7 @@ from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
 from mtfed.data.rules.records import DataRules
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import compute_outputs, score_outputs
+from mtfed.model.evaluation import compute_outputs, score_outputs, split_columns
 from mtfed.model.inference.explanation import explain_predictions
 from mtfed.model.inference.export import Export, Recalibration, shift_head, write_export
 from mtfed.model.inference.input_checks import InputChecker, InputMarks, describe_rows
@@ -296,7 +296,7 @@ class Predictor:
         self._warn_of_heads(task_names)
         outputs = self._run_model(dataset.features, task_names, self._report_progress)
         self._check_outputs(outputs, dataset.subject_ids)
-        return dict(zip(task_names, outputs.T, strict=True))
+        return split_columns(outputs, self.export.model, task_names)
 
     @functools.cached_property
     def _encoder(self) -> Encoder:

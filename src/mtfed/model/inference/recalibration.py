@@ -48,6 +48,11 @@ def select_labelled_rows(
 
 
 def count_minority_subjects(task_type: TaskType, labels: Values, subject_ids: NDArray[np.int64]) -> int:
-    """Return the number of subjects in the rarer class, or for a regression task that of all subjects."""
-    masks = [~np.isnan(labels)] if task_type.is_continuous else [labels == 0, labels == 1]
+    """Return the number of subjects in the rarest class, or for a regression task that of all subjects."""
+    columns = task_type.split_labels(labels.astype(np.float32))
+    masks = (
+        [~np.isnan(labels)]
+        if task_type.is_continuous
+        else [part == value for part in columns for value in (0, 1)]
+    )
     return min(len(np.unique(subject_ids[mask])) for mask in masks)

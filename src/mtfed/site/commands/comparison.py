@@ -16,6 +16,7 @@ from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.prediction import Predictor
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
+from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.commands.export import read_shared_export
 from mtfed.site.configuration import Policy
@@ -82,7 +83,7 @@ def compare_models(
     tasks, omitted_tasks = {}, {}
     parts = {"training": dataset.training, "validation": dataset.validation, "test": test}
     for name, task in requested.items():
-        unlabelled = [title for title, part in parts.items() if not part.get_label_counts().get(name)]
+        unlabelled = [title for title, part in parts.items() if not _has_labels(part, name, task)]
         if not unlabelled and name in predictor.untrained_tasks:
             omitted_tasks[name] = f"its head has never been trained in version {predictor.version}"
         elif not unlabelled:
@@ -112,6 +113,14 @@ def compare_models(
             report_progress=report_progress,
         )
     return Comparison(version=predictor.version, split=split, tasks=results, omitted_tasks=omitted_tasks)
+
+
+def _has_labels(dataset: Dataset, name: str, task: TaskSettings) -> bool:
+    """Return whether each of the task's outputs has a label."""
+    labels = dataset.labels.get(name)
+    return labels is not None and not any(
+        np.isnan(part).all() for part in create_task_type(task).split_labels(labels)
+    )
 
 
 def _has_used_budget(state: SiteState, policy: Policy) -> bool:

@@ -10,6 +10,7 @@ from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
 from mtfed.site.state import SiteState
 
+_CYCLE_UPDATE_COUNT = 35
 _DEFINITION_REASONS = (
     ExclusionReason.UNACCEPTED_DEFINITION,
     ExclusionReason.DEFINITION_MISMATCH,
@@ -24,6 +25,15 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         ledger.check_policy(configuration.policy)
     except ConfigurationError as error:
         yield CheckResult("policy", "failed", str(error), "edit site.toml")
+    budget = configuration.policy.privacy_budget
+    if budget and budget.round_count and budget.round_count < _CYCLE_UPDATE_COUNT:
+        detail = (
+            f"the privacy budget ends after {budget.round_count} updates, and a cycle can need "
+            f"{_CYCLE_UPDATE_COUNT}. If most sites stop early, the heads stay uncalibrated and untested"
+        )
+        yield CheckResult(
+            "policy", "warning", detail, "delete round_count, so that the budget lasts one cycle"
+        )
     try:
         data = load_permitted_data(state, configuration, definition, federation.tasks)
     except (MtfedError, OSError) as error:

@@ -1,16 +1,19 @@
 """Which tasks a site's policy admits, and why it excludes the others."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.labels.classes import split_classes
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts, NoiseScope
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
+from mtfed.tasks import create_task_type
 
 _NOISE_SUBJECT_COUNT = 100
 """Noise of variance 1 in a gradient sum is about the sampling noise of this many subjects."""
@@ -55,8 +58,10 @@ class Admission:
         self.reasons[task], self.explanations[task] = reason, explanation
 
 
-def admit_tasks(policy: Policy, training: Dataset) -> Admission:
-    """Admit each allowed task. With under `minimum_subject_count` subjects in a class, it needs masks."""
+def admit_tasks(policy: Policy, training: Dataset, tasks: Mapping[str, TaskSettings]) -> Admission:
+    """Admit each allowed task. With under `minimum_subject_count` subjects in a class of any of its outputs,
+    it needs masks.
+    """
     minimum = policy.minimum_subject_count
     classes = ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT))
     noise_scope: NoiseScope = "all" if policy.reports_metrics else "training"
@@ -68,7 +73,13 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
         allows_reduced_encoder_noise=policy.allows_reduced_encoder_noise,
     )
     for task, subject_count in count_subjects(policy, training).items():
-        counts = [training.count_subjects(rows) for rows in split_classes(training.labels[task])]
+        labels = training.labels[task]
+        columns = create_task_type(tasks[task]).split_labels(labels) if task in tasks else [labels]
+        counts = [training.count_subjects(rows) for part in columns for rows in split_classes(part)]
+        if subject_count and any(np.isnan(part).all() for part in columns):
+            explanation = "no training subject is followed into each interval of its horizons_days"
+            admission.exclude_task(task, ExclusionReason.TOO_FEW_SUBJECTS, explanation)
+            continue
         class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
         explanation = (
             f"it has {subject_count} training subjects{class_detail}, and minimum_subject_count is {minimum}"

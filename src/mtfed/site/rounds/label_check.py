@@ -11,6 +11,7 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.label_counts import count_tables, measure_evidence
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.budget_release import NoisySums
+from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import Assignment
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import PrivacyLedger
@@ -27,7 +28,8 @@ class LabelChecker:
     """The evidence on one state of a site's data, and the tasks that it withholds.
 
     The votes and the verdicts derive from noisy counts alone. Under a privacy budget, those are part of the
-    rounds' releases, so a verdict comes a round later.
+    rounds' releases, so a verdict comes a round later. It checks each output like a task, and one
+    contradiction withholds all of a task's.
     """
 
     def __init__(
@@ -47,6 +49,7 @@ class LabelChecker:
         self._ledger = ledger
         self._key = derive_key(secret_seed, "label check")
         self._evidence: dict[str, LabelEvidence] = {}
+        self._explanations: dict[str, str] = {}
         self._scored_versions: dict[str, int] = {}
         self._round: tuple[Model, Assignment, dict[str, TaskType]] | None = None
 
@@ -59,11 +62,7 @@ class LabelChecker:
     ) -> Collection[str]:
         """Return those of the admitted `tasks` to withhold. It scores `model` only if a vote needs that."""
         directive = assignment.directive
-        tasks = [
-            task
-            for task in tasks
-            if task in directive.tasks and create_task_type(directive.tasks[task]).output_count == 1
-        ]
+        tasks = [task for task in tasks if task in directive.tasks]
         checks = {
             task: directive.label_checks[task] for task in sorted(tasks) if task in directive.label_checks
         }
@@ -86,8 +85,8 @@ class LabelChecker:
                     has_noise=self._policy.minimum_subject_count > 0,
                 )
             self._scored_versions |= due_versions
-        previous = self.withheld_tasks or {}
-        self.withheld_tasks = {
+        previous = self._explanations
+        self._explanations = {
             task: text
             for task, text in previous.items()
             if task not in checks or not (checks[task].reference or checks[task].is_overruled)
@@ -97,10 +96,11 @@ class LabelChecker:
             if check.reference and (
                 text := evidence.describe_contradiction(check.reference, is_withheld=task in previous)
             ):
-                self.withheld_tasks[task] = previous.get(task) or (
-                    f"{text}. Check whether labels/{task}/ is inverted or has another definition. "
-                    "The site trains the task again once that is corrected"
+                self._explanations[task] = previous.get(task) or (
+                    f"{text}. Check whether labels/{get_task_name(task)}/ is inverted or has another "
+                    "definition. The site trains the task again once that is corrected"
                 )
+        self.withheld_tasks = {get_task_name(output): text for output, text in self._explanations.items()}
         return self.withheld_tasks
 
     def release_sums(self, sums: Doubles) -> NoisySums:

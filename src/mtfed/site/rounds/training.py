@@ -12,6 +12,7 @@ import numpy as np
 from polars.exceptions import PanicException
 
 from mtfed.codec import Model
+from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.labels.report_range import find_unreportable_tasks
 from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks
@@ -165,7 +166,7 @@ def apply_policy(
     ledger: PrivacyLedger | None = None,
 ) -> PermittedData:
     if policy.privacy_budget is None:
-        data = PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
+        data = PermittedData(dataset, admit_tasks(policy, dataset.training, tasks), secret_seed)
     else:
         ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
         data = PermittedData(
@@ -217,7 +218,7 @@ class SiteTrainer:
             )
             self.label_checker: LabelChecker = LabelChecker(
                 self._trainer.encoder,
-                data.dataset.training,
+                dataset.training,
                 configuration.policy,
                 data.ledger,
                 secret_seed=data.secret_seed,
@@ -249,9 +250,15 @@ class SiteTrainer:
         from mtfed.model.training.optimizer import compute_largest_step_sum
 
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
+        output_assignment = msgspec.structs.replace(
+            assignment, directive=self._splitter.split_directive(assignment.directive)
+        )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             withheld_tasks = self.label_checker.check_labels(
-                base, assignment, self._label_counts, report_progress
+                split_model(base),
+                output_assignment,
+                self._splitter.repeat_values(self._label_counts),
+                report_progress,
             )
         assigned_weights = {
             task: weight
@@ -314,9 +321,9 @@ class SiteTrainer:
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
                 check_trained_encoder(self.definition, base.encoder)
                 self._is_encoder_checked = True
-            result = self._splitter.join_result(self._trainer.train_round(self._splitter.split_round(inputs)))
-            self.label_checker.add_votes(assignment, result.tasks)
-            return clip_result(result)
+            result = self._trainer.train_round(self._splitter.split_round(inputs))
+            self.label_checker.add_votes(output_assignment, result.tasks)
+            return clip_result(self._splitter.join_result(result))
 
     def list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""

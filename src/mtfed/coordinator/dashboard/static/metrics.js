@@ -1,14 +1,16 @@
 // The fields of a validation summary that the page shows.
 
-const SCORE_FIELDS = { binary: ["auroc", "AUROC"], regression: ["r2", "R²"] };
-const LOSS_FIELDS = { binary: ["log_loss", "log loss"], regression: ["squared_error", "squared error"] };
+const SCORE_FIELDS = { regression: ["r2", "R²"], time_to_event: ["auroc", "concordance"] };
+const LOSS_FIELDS = { regression: ["squared_error", "squared error"] };
 
 /** Return the metrics of a task of `type`, by the values of the metric selector. */
 export function getMetrics(type) {
   const createMetric = ([field, label], format, options) => ({ field, label, format, ...options });
   return {
-    score: createMetric(SCORE_FIELDS[type], (value) => value.toFixed(3), { errorField: "score_standard_error" }),
-    loss: createMetric(LOSS_FIELDS[type], (value) => value.toPrecision(4)),
+    score: createMetric(SCORE_FIELDS[type] ?? ["auroc", "AUROC"], (value) => value.toFixed(3), {
+      errorField: "score_standard_error",
+    }),
+    loss: createMetric(LOSS_FIELDS[type] ?? ["log_loss", "log loss"], (value) => value.toPrecision(4)),
     calibration: createMetric(["predicted_over_observed", "predicted/observed"], (value) => value.toFixed(2), {
       reference: 1,
     }),

@@ -1,0 +1,109 @@
+"""The time until an event, which may be censored. See journal/several-outputs.md.
+
+`horizons_days` end consecutive intervals. An output is the hazard of one: the risk of the event within it,
+for a row that has reached it. A label is the duration in days or, if it is censored, -1 less that duration.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from mtfed.protocol.validation import ValidationMetrics, ValidationSummary
+from mtfed.tasks.metrics import Values, compute_concordance
+from mtfed.tasks.several_outputs import BINARY_TASK, SeveralOutputsTask, average_metrics
+from mtfed.tasks.statistics import Doubles, TaskStatistics, average_outputs, flatten_statistics
+from mtfed.tasks.task_type import Labels
+
+EVENT_COLUMN = "boolean_value"
+_ROUNDING_DAYS = 1e-3
+"""A censored duration loses up to this much in its label."""
+
+
+def encode_labels(durations: Values, is_observed: NDArray[np.bool_]) -> Labels:
+    return np.where(is_observed, durations, -1 - durations).astype(np.float32)
+
+
+def decode_labels(labels: Values) -> tuple[Doubles, NDArray[np.bool_]]:
+    """Return the durations, which are NaN for no label, and whether each ended with the event."""
+    return np.where(labels >= 0, labels, -1 - labels.astype(np.float64)), labels >= 0
+
+
+class TimeToEventTask(SeveralOutputsTask):
+    label_columns = ("float_value", "integer_value")
+
+    @staticmethod
+    def find_valid_values(values: Values) -> NDArray[np.bool_]:
+        is_valid: NDArray[np.bool_] = np.isfinite(values) & (values >= 0)
+        return is_valid
+
+    @property
+    def horizons(self) -> list[float]:
+        """In the labels' precision, so that a duration which equals a horizon is within it."""
+        return [float(np.float32(days)) for days in self.settings.horizons_days or ()]
+
+    @property
+    def prediction_names(self) -> tuple[str, ...]:
+        return tuple(f"{days:g}d" for days in self.settings.horizons_days or ())
+
+    @property
+    def output_count(self) -> int:
+        return len(self.horizons)
+
+    @property
+    def direction_weights(self) -> tuple[float, ...]:
+        return (1 / self.output_count,) * self.output_count
+
+    def split_labels(self, labels: Labels) -> list[Labels]:
+        """A row that is censored within an interval counts there if it has reached the middle.
+
+        Omitting all of them would overstate the hazard, because their earlier events do count.
+        """
+        (durations, is_observed), columns = decode_labels(labels), []
+        for start, end in zip([0, *self.horizons], self.horizons, strict=False):
+            is_at_risk = np.where(is_observed, durations > (start or -1), durations >= (start + end) / 2)
+            columns.append(np.where(is_at_risk, is_observed & (durations <= end), np.float32("nan")))
+        return columns
+
+    def list_outcomes(self, labels: Labels) -> list[Labels]:
+        durations, is_observed = decode_labels(labels)
+        return [
+            np.where(
+                is_observed | (durations + _ROUNDING_DAYS >= days),
+                is_observed & (durations <= days),
+                np.float32("nan"),
+            )
+            for days in self.horizons
+        ]
+
+    def _convert_probabilities(self, probabilities: Doubles) -> Doubles:
+        return 1 - np.cumprod(1 - probabilities, axis=1)
+
+    def _score_rows(self, outputs: Values, labels: Values) -> ValidationMetrics:
+        """`auroc` is Harrell's concordance of the mean risk, for the events up to the last horizon.
+
+        The other metrics are those of the hazards, which censoring does not bias.
+        """
+        (durations, is_observed), risks = decode_labels(labels), self.convert_outputs(outputs)
+        metrics = average_metrics(
+            self._compute_probabilities(outputs), self.split_labels(labels.astype(np.float32))
+        )
+        is_observed = is_observed & (durations <= self.horizons[-1])
+        return replace(metrics, auroc=compute_concordance(risks.mean(1), durations, is_observed))
+
+    def summarize_validation(
+        self, terms: TaskStatistics, *, coverage: float, is_masked: bool = False, noise_ratio: float = 1.0
+    ) -> ValidationSummary | None:
+        """The score weighs each interval's AUROC by its pairs, like a concordance."""
+        summary = super().summarize_validation(
+            terms, coverage=coverage, is_masked=is_masked, noise_ratio=noise_ratio
+        )
+        total = average_outputs(terms)
+        flatten_statistics(total)[:] *= self.output_count
+        pooled = BINARY_TASK.summarize_validation(
+            total, coverage=coverage, is_masked=is_masked, noise_ratio=noise_ratio * self.output_count
+        )
+        return (
+            summary
+            and pooled
+            and replace(summary, auroc=pooled.auroc, score_standard_error=pooled.score_standard_error)
+        )
