@@ -52,12 +52,12 @@ def read_subject_events(directory):
     return {subject_id: rows for (subject_id,), rows in events.group_by("subject_id")}
 
 
-def train_exports(directory):
+def train_exports(directory, tasks=TASKS, write_site=write_cohort):
     """Return the directories of versions 3 and 4."""
-    write_cohort(directory / "sites/a", create_patients(400))
+    write_site(directory / "sites/a", create_patients(400))
     (directory / "features.csv").write_text(FEATURES_TEXT)
     configuration = FederationConfiguration(
-        name="test", features=directory / "features.csv", tasks=TASKS, encoder_quorum=1
+        name="test", features=directory / "features.csv", tasks=tasks, encoder_quorum=1
     )
     (definition, model), settings = define_federation(configuration), configuration.get_settings()
     datasets, policy = load_sites(directory / "sites", definition, settings), Policy(minimum_subject_count=0)

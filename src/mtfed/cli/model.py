@@ -95,7 +95,7 @@ def evaluate_export(
         | {
             "is_stale": name in predictor.stale_tasks,
             "lacks_evidence": name in predictor.no_evidence_tasks,
-            "is_recalibrated": name in predictor.recalibrations,
+            "is_recalibrated": name in predictor.recalibrated_tasks,
         }
         for name, values in metrics.items()
     }
@@ -202,13 +202,14 @@ def write_predictions(
                     name for name in predictor.no_evidence_tasks if not tasks or name in tasks
                 ],
                 "recalibrated_tasks": [
-                    name for name in predictor.recalibrations if not tasks or name in tasks
+                    name for name in predictor.recalibrated_tasks if not tasks or name in tasks
                 ],
                 "files": paths,
             }
         )
         return
-    suffix = f", recalibrated for {', '.join(predictor.recalibrations)}" if predictor.recalibrations else ""
+    names = ", ".join(predictor.recalibrated_tasks)
+    suffix = f", recalibrated for {names}" if names else ""
     print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{suffix}:")
     for path in paths:
         print_line(f"  {path}")

@@ -57,6 +57,7 @@ def create_model_card(
         head, task_type = manifest.heads[name], create_task_type(settings)
         outputs = evaluation.tasks.get(name, ()) if evaluation and head.changed_version else ()
         output_type = create_task_type(task_type.output_settings)
+        titles = [f"{name}: {text}" for text in task_type.output_titles] or [name]
         tasks[name] = TaskCard(
             settings=settings,
             state=head.state if head.changed_version else "untrained",
@@ -64,10 +65,8 @@ def create_model_card(
             member_count=evaluation.member_counts.get(name, 0) if evaluation else None,
             pending_site_count=outputs[0].pending_site_count if outputs else 0,
             held_out={
-                name if len(outputs) == 1 else f"{name}, output {index + 1}": estimate_metrics(
-                    counts, output_type.settings, is_continuous=output_type.is_continuous
-                )
-                for index, counts in enumerate(outputs)
+                title: estimate_metrics(counts, output_type.settings, is_continuous=output_type.is_continuous)
+                for title, counts in zip(titles, outputs, strict=False)
             },
         )
     return ModelCard(

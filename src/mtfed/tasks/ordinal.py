@@ -16,6 +16,10 @@ class OrdinalTask(MulticlassTask):
         return len(self.prediction_names) - 1
 
     @property
+    def output_titles(self) -> tuple[str, ...]:
+        return tuple(f"above {name}" for name in self.prediction_names[:-1])
+
+    @property
     def direction_weights(self) -> tuple[float, ...]:
         return (1 / self.output_count,) * self.output_count
 

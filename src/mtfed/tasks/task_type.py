@@ -58,6 +58,11 @@ class TaskType(ABC):
         return ()
 
     @property
+    def output_titles(self) -> tuple[str, ...]:
+        """What each output predicts, for a reader. A task with one value for each row has none."""
+        return self.prediction_names
+
+    @property
     def direction_weights(self) -> tuple[float, ...]:
         """The outputs' weights in the one direction that stands for the head in affinity and lending."""
         return (1.0,)

@@ -4,6 +4,8 @@
 for a row that has reached it. A label is the duration in days or, if it is censored, -1 less that duration.
 """
 
+import itertools
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -44,6 +46,10 @@ class TimeToEventTask(SeveralOutputsTask):
     @property
     def prediction_names(self) -> tuple[str, ...]:
         return tuple(f"{days:g}d" for days in self.settings.horizons_days or ())
+
+    @property
+    def output_titles(self) -> tuple[str, ...]:
+        return tuple(f"{start} to {end}" for start, end in itertools.pairwise(("0d", *self.prediction_names)))
 
     @property
     def output_count(self) -> int:

@@ -69,7 +69,7 @@ def export_version(
     print_line(f"Wrote version {manifest.version} (model hash {export.model_hash}) to {output_directory}.")
     if export.recalibrations:
         print_line(
-            f"These heads are adapted to this site's data: {', '.join(export.recalibrations)}. "
+            f"These heads are adapted to this site's data: {', '.join(export.recalibrated_tasks)}. "
             "Keep this export in the hospital; to pass the model on, export it with --shared."
         )
     warn_of_unconfirmed_tag(tag, is_offline=is_offline)

@@ -90,19 +90,14 @@ def estimate_metrics(
     report_progress: ProgressCallback = ignore_progress,
 ) -> dict[str, Estimate]:
     """Return the metrics that are defined for these rows. Too few subjects in a class give only the means."""
-    names = [*_METRIC_NAMES, "mean_label", "mean_prediction"]
-    predictions = task_type.convert_outputs(outputs)
+    columns = {"mean_label": labels, "mean_prediction": task_type.convert_outputs(outputs)}
+    columns = {} if task_type.prediction_names else columns
+    names = [*_METRIC_NAMES, *columns]
 
     def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
         result = task_type.compute_metrics(outputs[rows], labels[rows])
-        return np.array(
-            [
-                *(getattr(result, name) for name in _METRIC_NAMES),
-                labels[rows].mean(),
-                predictions[rows].mean(),
-            ],
-            float,
-        )
+        means = (column[rows].mean() for column in columns.values())
+        return np.array([*(getattr(result, name) for name in _METRIC_NAMES), *means], float)
 
     values, resamples = _resample_subjects(score_rows, subject_ids, report_progress)
     is_sufficient = count_minority_subjects(task_type, labels, subject_ids) >= _MINIMUM_SUBJECT_COUNT

@@ -151,6 +151,11 @@ class Export:
         return hash_model(self.model) if self.recalibrations else self.manifest.model_hash
 
     @functools.cached_property
+    def recalibrated_tasks(self) -> tuple[str, ...]:
+        """The keys of `recalibrations` name outputs."""
+        return tuple(dict.fromkeys(map(get_task_name, self.recalibrations)))
+
+    @property
     def no_evidence_tasks(self) -> tuple[str, ...]:
         """The trained tasks whose head in the federation's version gives every row the same output.
 

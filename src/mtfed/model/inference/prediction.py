@@ -18,7 +18,7 @@ from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset, o
 from mtfed.data.features.event_table import EventFeatures
 from mtfed.data.features.sparse_rows import RowFeatures
 from mtfed.data.labels.rows import ROW_KEY
-from mtfed.data.labels.scale import find_conflicting_units, has_clipped_mean
+from mtfed.data.labels.scale import find_conflicting_units
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.meds.identifiers import read_original_identifiers
@@ -32,22 +32,16 @@ from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs, split_columns
 from mtfed.model.inference.explanation import explain_predictions
-from mtfed.model.inference.export import Export, Recalibration, shift_head, write_export
+from mtfed.model.inference.export import Export, Recalibration, write_export
 from mtfed.model.inference.input_checks import InputChecker, InputMarks, describe_rows
 from mtfed.model.inference.prediction_files import write_prediction_files
 from mtfed.model.inference.prediction_table import PredictionTable
-from mtfed.model.inference.recalibration import (
-    RECALIBRATION_SUBJECT_COUNT,
-    count_minority_subjects,
-    fit_offset,
-)
+from mtfed.model.inference.recalibration import shift_heads
 from mtfed.model.inference.subgroups import Grouping, SubgroupMetrics, score_subgroups
-from mtfed.model.losses import create_task_loss
 from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.tasks import create_task_type
 
 _USUAL_SUSPECT_FRACTION = 0.02
 """Any large cohort has some entry errors. Up to this fraction of its rows, only the rows are marked."""
@@ -73,9 +67,7 @@ class Predictor:
         self.version = export.manifest.version
         self.model_hash = export.model_hash
         self.tasks = export.manifest.settings.tasks
-        self.binary_tasks = tuple(
-            name for name, task in self.tasks.items() if not create_task_type(task).is_continuous
-        )
+        self.binary_tasks = tuple(name for name, task in self.tasks.items() if task.type == "binary")
         self.stale_tasks = tuple(
             sorted(task for task, head in export.manifest.heads.items() if head.state == "stale")
         )
@@ -83,7 +75,7 @@ class Predictor:
             name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
         )
         self.no_evidence_tasks = export.no_evidence_tasks
-        self.recalibrations = export.recalibrations
+        self.recalibrations, self.recalibrated_tasks = export.recalibrations, export.recalibrated_tasks
         self._device, self._data_directory = device, data_directory
         self._codes = [spec.code for spec in export.definition.features]
         self._lock = threading.RLock()
@@ -131,6 +123,7 @@ class Predictor:
 
         The subjects and times come from the Parquet file `index_path`, else from the label files of
         `tasks`, else from those of the model's other tasks, else from each subject's last event.
+        A task with classes or horizons has a row for each, whose `task` is `TASK.CLASS` or `TASK.30d`.
         The columns are `subject_id`, `original_subject_id`, `prediction_time`, `task`, `prediction` (a
         probability, or a value in the label's unit), `label` (null if unknown), `is_stale`,
         `lacks_evidence`, `has_events` (false if no event of the schema is known yet), `is_input_suspect`
@@ -252,33 +245,10 @@ class Predictor:
         directory, selected = Path(data_directory), self.select_trained_tasks(tasks)
         dataset = self._load_labelled_rows(directory, self._select_labelled_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
-        export, fitted_names = self.export, []
         reasons = {name: "it has no labels" for name in tasks if name not in dataset.labels}
         reasons |= find_conflicting_units(dataset.label_units, selected)
-        for name, all_outputs in self.compute_outputs(dataset, dataset.labels).items():
-            if name in reasons:
-                continue
-            task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
-            outputs, labels = all_outputs[rows], dataset.labels[name][rows]
-            subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
-            if subject_count < RECALIBRATION_SUBJECT_COUNT:
-                reasons[name] = (
-                    f"a class has only {subject_count} subjects, "
-                    f"and it needs {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
-                )
-                continue
-            if has_clipped_mean(labels, dataset.subject_ids[rows], selected[name]):
-                reasons[name] = "too many labels are far beyond its mean and std"
-                continue
-            export = shift_head(
-                export,
-                name,
-                fit_offset(create_task_loss(task_type.settings), outputs, labels),
-                row_count=len(labels),
-                mean_label=float(labels.mean(dtype=np.float64)),
-                mean_prediction=float(task_type.convert_outputs(outputs).mean()),
-            )
-            fitted_names.append(name)
+        outputs = self.compute_outputs(dataset, [name for name in dataset.labels if name not in reasons])
+        export, fitted_names = shift_heads(self.export, dataset, outputs, is_usable, reasons.__setitem__)
         for name, reason in reasons.items():
             warnings.warn(f"task {name} is not recalibrated: {reason}", stacklevel=2)
         if not fitted_names:

@@ -8,7 +8,9 @@ import polars as pl
 from mtfed.codec import Vector
 from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.rules.arrays import create_series
+from mtfed.model.evaluation import split_columns
 from mtfed.model.inference.export import Export
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import Doubles
@@ -32,27 +34,39 @@ _ORDER = (
 )
 
 
+def map_prediction_names(tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
+    """Return each value of the column `task`, with the task that it belongs to."""
+    names: dict[str, str] = {}
+    for task, settings in tasks.items():
+        for name in [f"{task}.{item}" for item in create_task_type(settings).prediction_names] or [task]:
+            if name in names:
+                raise ConfigurationError(f"tasks {names[name]} and {task} both predict {name!r}; select one")
+            names[name] = task
+    return names
+
+
 class PredictionTable:
-    """Each of `tasks` has one prediction for each row."""
+    """Each of `tasks` has one prediction for each row, or one for each of its classes or horizons."""
 
     def __init__(self, export: Export, tasks: Mapping[str, TaskSettings]) -> None:
-        self.tasks = tasks
+        self._model = export.model
         self._task_types = {name: create_task_type(settings) for name, settings in tasks.items()}
+        names = map_prediction_names(tasks)
         heads = {
-            "task": list(tasks),
-            "is_stale": [export.manifest.heads[name].state == "stale" for name in tasks],
-            "lacks_evidence": [name in export.no_evidence_tasks for name in tasks],
+            "task": list(names),
+            "is_stale": [export.manifest.heads[task].state == "stale" for task in names.values()],
+            "lacks_evidence": [task in export.no_evidence_tasks for task in names.values()],
             "version": export.manifest.version,
             "model_hash": export.model_hash,
         }
         if export.recalibrations:
-            heads["is_recalibrated"] = [name in export.recalibrations for name in tasks]
+            heads["is_recalibrated"] = [task in export.recalibrated_tasks for task in names.values()]
         self._heads = pl.DataFrame(heads, schema_overrides={"version": pl.Int64}).get_columns()
 
     def convert_outputs(self, outputs: Vector) -> Doubles:
         """Map `[row_count, output_count]` to probabilities, or to values in the labels' units."""
-        columns = zip(self._task_types.values(), outputs.T, strict=True)
-        return np.column_stack([task_type.convert_outputs(column) for task_type, column in columns])
+        parts = split_columns(outputs, self._model, self._task_types)
+        return np.column_stack([self._task_types[task].convert_outputs(part) for task, part in parts.items()])
 
     def create_frame(
         self,
@@ -66,11 +80,16 @@ class PredictionTable:
         row_indexes = pl.Series(np.tile(np.arange(row_count, dtype=np.uint32), column_count))
         head_indexes = pl.Series(np.repeat(np.arange(column_count, dtype=np.uint32), row_count))
         unknown = np.full(row_count, np.nan, np.float32)
+        outcomes = [
+            column
+            for task, task_type in self._task_types.items()
+            for column in task_type.list_outcomes(labels.get(task, unknown))
+        ]
         columns = [
             *(column[row_indexes] for column in row_columns),
             *(column[head_indexes] for column in self._heads),
             pl.Series("prediction", predictions.T.astype(np.float32).ravel()),
-            create_series("label", np.concatenate([labels.get(name, unknown) for name in self.tasks])),
+            create_series("label", np.concatenate(outcomes, dtype=np.float32)),
             *([] if explanation is None else [explanation]),
         ]
         frame = pl.DataFrame(sorted(columns, key=lambda column: _ORDER.index(column.name)))

@@ -1,13 +1,18 @@
 """Shifting a head's bias, so that its mean prediction equals a hospital's prevalence or mean label."""
 
+from collections.abc import Callable, Mapping
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from mtfed.codec import Model
+from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset, SiteDataset
-from mtfed.model.losses import TaskLoss
-from mtfed.tasks import TaskType
+from mtfed.data.labels.scale import has_clipped_mean
+from mtfed.model.inference.export import Export, shift_head
+from mtfed.model.losses import TaskLoss, create_task_loss
+from mtfed.protocol.outputs import list_output_names
+from mtfed.tasks import TaskType, create_task_type
 from mtfed.tasks.metrics import Values
 
 RECALIBRATION_SUBJECT_COUNT = 5
@@ -16,6 +21,49 @@ RECALIBRATION_SUBJECT_COUNT = 5
 _OUTPUT_LIMIT = 200.0
 """No prevalence's logit and no standardized label exceeds this."""
 _BISECTION_COUNT = 50
+
+
+def shift_heads(
+    export: Export,
+    dataset: Dataset,
+    task_outputs: Mapping[str, Vector],
+    is_usable: NDArray[np.bool_],
+    report_omission: Callable[[str, str], None],
+) -> tuple[Export, list[str]]:
+    """Return `export` with each output fitted to its usable rows, and the names of those that could be."""
+    fitted_names = []
+    for task, all_outputs in task_outputs.items():
+        task_type = create_task_type(export.manifest.settings.tasks[task])
+        output_type = create_task_type(task_type.output_settings)
+        for name, column, all_labels in zip(
+            list_output_names(task, task_type.output_count),
+            np.atleast_2d(all_outputs.T),
+            task_type.split_labels(dataset.labels[task]),
+            strict=True,
+        ):
+            rows = is_usable & ~np.isnan(all_labels)
+            outputs, labels, subject_ids = column[rows], all_labels[rows], dataset.subject_ids[rows]
+            if (
+                count := count_minority_subjects(output_type, labels, subject_ids)
+            ) < RECALIBRATION_SUBJECT_COUNT:
+                report_omission(
+                    name,
+                    f"a class has only {count} subjects, "
+                    f"and it needs {RECALIBRATION_SUBJECT_COUNT} subjects in each class",
+                )
+            elif has_clipped_mean(labels, subject_ids, output_type.settings):
+                report_omission(name, "too many labels are far beyond its mean and std")
+            else:
+                export = shift_head(
+                    export,
+                    name,
+                    fit_offset(create_task_loss(output_type.settings), outputs, labels),
+                    row_count=len(labels),
+                    mean_label=float(labels.mean(dtype=np.float64)),
+                    mean_prediction=float(output_type.convert_outputs(outputs).mean()),
+                )
+                fitted_names.append(name)
+    return export, fitted_names
 
 
 def fit_offset(task_loss: TaskLoss, outputs: Values, labels: Values) -> float:

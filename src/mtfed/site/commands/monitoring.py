@@ -14,12 +14,14 @@ from mtfed.model.inference.input_drift import InputChanges, compare_inputs, find
 from mtfed.model.inference.prediction import Predictor
 from mtfed.model.inference.prediction_drift import PredictionChanges, compare_predictions, describe_changes
 from mtfed.model.inference.prediction_files import check_thresholds
+from mtfed.model.inference.prediction_table import map_prediction_names
 from mtfed.protocol.base import Struct
-from mtfed.protocol.errors import DataMismatchError
+from mtfed.protocol.errors import ConfigurationError, DataMismatchError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.commands.deployment import get_export_directory
 from mtfed.site.commands.export import add_site_rules, read_shared_export
 from mtfed.site.state import SiteState
+from mtfed.tasks import create_task_type
 
 
 class MonitoringReport(Struct, frozen=True, kw_only=True):
@@ -54,28 +56,36 @@ def monitor_model(
     index_path: Path | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> MonitoringReport:
-    """A binary task without one of `thresholds` alerts from its earlier rows' mean prediction."""
+    """A probability without one of `thresholds` alerts from its earlier rows' mean prediction."""
     configuration = state.read_configuration()
     configuration.policy.check_encoder(export.definition)
     predictor = Predictor(export, device=configuration.resources.device, report_progress=report_progress)
-    check_thresholds(thresholds, predictor.binary_tasks)
+    trained_tasks = predictor.select_trained_tasks(())
+    tasks = {name: task for name, task in trained_tasks.items() if configuration.policy.allows_task(name)}
+    if not tasks:
+        raise ConfigurationError(f"allowed_tasks has none of the trained tasks {', '.join(trained_tasks)}")
+    settings = {name: tasks[task] for name, task in map_prediction_names(tasks).items()}
+    label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
+    check_thresholds(thresholds, [name for name in settings if name not in label_stds])
     reader = open_reader(resolve_directory(configuration.data_directory), UNRESTRICTED, export.rules)
     end_time = end_time or find_last_time(reader)
     inputs = compare_inputs(reader, export.definition.features, end_time, window)
-    findings, tasks = list(_describe_input_changes(inputs)), {}
-    names = [name for name in predictor.select_trained_tasks(()) if configuration.policy.allows_task(name)]
+    findings, changes = list(_describe_input_changes(inputs)), {}
     try:
-        predictions = predictor.predict(configuration.data_directory, tasks=names, index_path=index_path)
+        predictions = predictor.predict(configuration.data_directory, tasks=tasks, index_path=index_path)
     except DataMismatchError as error:
         findings.append(f"no row can be scored: {error}")
     else:
-        rows = predictions.with_columns(select_window(pl.col("prediction_time"), end_time, window))
-        for (task,), task_rows in rows.drop_nulls("window").group_by("task", maintain_order=True):
-            label_std = None if task in predictor.binary_tasks else predictor.tasks[task].std
-            tasks[task] = compare_predictions(
-                task_rows, thresholds.get(task), is_probability=label_std is None
+        windows = predictions.with_columns(select_window(pl.col("prediction_time"), end_time, window))
+        for (name,), rows in windows.drop_nulls("window").group_by("task", maintain_order=True):
+            if settings[name].type == "time_to_event":  # A recent row's outcome is known only if it occurred.
+                rows = rows.with_columns(label=pl.lit(None, pl.Float32))
+            changes[name] = compare_predictions(
+                rows, thresholds.get(name), is_probability=name not in label_stds
             )
-            findings += (f"task {task}: {text}" for text in describe_changes(tasks[task], label_std))
+            findings += (
+                f"task {name}: {text}" for text in describe_changes(changes[name], label_stds.get(name))
+            )
     return MonitoringReport(
         version=predictor.version,
         model_hash=predictor.model_hash,
@@ -83,7 +93,7 @@ def monitor_model(
         end_time=end_time,
         findings=findings,
         inputs=inputs,
-        tasks=tasks,
+        tasks=changes,
     )
 
 
