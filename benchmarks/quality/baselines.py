@@ -9,9 +9,10 @@ from typing import Annotated
 import msgspec
 import typer
 
+from benchmarks.quality.boosting import compute_boosting_outputs
 from benchmarks.quality.cohort import Cohort, load_cohort
 from benchmarks.quality.scoring import TaskResult
-from benchmarks.quality.tabular import measure_boosting_baseline, measure_linear_baseline
+from benchmarks.quality.tabular import measure_linear_baseline
 from benchmarks.quality.tuning import tune_pooled_model
 
 
@@ -26,7 +27,7 @@ def measure_baseline(cohort: Cohort, baseline: Baseline, *, device: str = "cpu")
     if baseline == Baseline.LINEAR:
         return measure_linear_baseline(cohort)
     if baseline == Baseline.BOOSTING:
-        return measure_boosting_baseline(cohort)
+        return cohort.measure_outputs(compute_boosting_outputs(cohort))
     trial = tune_pooled_model(cohort, device=device)
     typer.echo(f"Selected {trial.settings}", err=True)
     return cohort.measure_model(trial.model, device=device)

@@ -1,11 +1,9 @@
-"""Pooled linear and gradient boosting baselines: one model per task, tuned on the validation loss."""
+"""The pooled linear baseline: one model per task, tuned on the validation loss."""
 
-import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
-from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostingRegressor
 from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.preprocessing import StandardScaler
 
@@ -16,7 +14,6 @@ from mtfed.protocol.learning import TaskSettings
 
 _PENALTIES = np.logspace(4.5, -1, 12)
 _SPARSE_CODE_FREQUENCY = 0.1
-_LEAF_COUNTS = (4, 10, 25)
 
 
 @dataclass(frozen=True)
@@ -34,24 +31,15 @@ Predictor = Callable[[np.ndarray], np.ndarray]
 """A function from inputs to logits or standardized predictions."""
 
 
-def compute_linear_outputs(cohort: Cohort) -> Outputs:
-    """Fit logistic or ridge regression, with the best L2 penalty and column scaling."""
-    return _compute_outputs(
-        cohort, lambda problem: [_fit_linear_models(problem, is_scaled=value) for value in (False, True)]
-    )
-
-
 def measure_linear_baseline(cohort: Cohort) -> dict[str, TaskResult]:
     return cohort.measure_outputs(compute_linear_outputs(cohort))
 
 
-def measure_boosting_baseline(cohort: Cohort) -> dict[str, TaskResult]:
-    """Score gradient boosting, with the best tree size and tree count."""
-    return cohort.measure_outputs(_compute_outputs(cohort, lambda problem: [_fit_boosting_models(problem)]))
+def compute_linear_outputs(cohort: Cohort) -> Outputs:
+    """Fit logistic or ridge regression, with the best L2 penalty and column scaling.
 
-
-def _compute_outputs(cohort: Cohort, list_paths: Callable[[Problem], list[Iterator[Predictor]]]) -> Outputs:
-    """Omit a task that has no validation label or only one distinct training label."""
+    Omit a task that has no validation label or only one distinct training label.
+    """
     training, validation = cohort.pool_sites()
     columns = _select_columns(training.features)
     inputs, validation_inputs, test_inputs = (
@@ -74,9 +62,8 @@ def _compute_outputs(cohort: Cohort, list_paths: Callable[[Problem], list[Iterat
             validation_inputs[validation_rows],
             validation.targets[name][validation_rows],
         )
-        _, predict = min(
-            (_search_path(path, problem) for path in list_paths(problem)), key=lambda pair: pair[0]
-        )
+        paths = [_fit_linear_models(problem, is_scaled=value) for value in (False, True)]
+        _, predict = min((_search_path(path, problem) for path in paths), key=lambda pair: pair[0])
         outputs[name] = predict(test_inputs)
     return outputs
 
@@ -118,24 +105,3 @@ def _fit_linear_models(problem: Problem, *, is_scaled: bool) -> Iterator[Predict
 
 def _create_linear_predictor(weights: np.ndarray, intercept: np.ndarray) -> Predictor:
     return lambda inputs: inputs @ weights + intercept
-
-
-def _fit_boosting_models(problem: Problem) -> Iterator[Predictor]:
-    is_binary = problem.task.type == "binary"
-    for leaf_count in _LEAF_COUNTS:
-        model = (HistGradientBoostingClassifier if is_binary else HistGradientBoostingRegressor)(
-            # A larger task needs less shrinkage, and each of its trees takes longer.
-            learning_rate=float(np.clip(math.sqrt(len(problem.targets)) / 2000, 0.05, 0.15)),
-            max_iter=1000,
-            max_leaf_nodes=leaf_count,
-            l2_regularization=20,
-            max_features=0.3,
-            max_bins=63,
-            early_stopping=True,
-            n_iter_no_change=25,
-            random_state=0,
-        )
-        model.fit(
-            problem.inputs, problem.targets, X_val=problem.validation_inputs, y_val=problem.validation_targets
-        )
-        yield model.decision_function if is_binary else model.predict

@@ -1,1 +1,0 @@
-"""Screening features and encoders on pooled real data, against LightGBM. See journal/encoder-search.md."""
