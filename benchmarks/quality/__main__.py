@@ -1,21 +1,26 @@
-"""`python -m benchmarks.quality run | report | local`."""
+"""`python -m benchmarks.quality run | report | boosting | local`."""
 
 import fnmatch
 import logging
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
+from benchmarks.quality.boosting_gap import format_gaps, plan_gap_jobs
 from benchmarks.quality.central import LOCAL_SETTINGS, score_local_training
 from benchmarks.quality.cohort import load_cohort
-from benchmarks.quality.jobs import plan_jobs, run_jobs
+from benchmarks.quality.federation import Run
+from benchmarks.quality.jobs import Job, plan_jobs, run_jobs
 from benchmarks.quality.plots import plot_results
 from benchmarks.quality.report import format_report
 from benchmarks.quality.results import read_groups
 from benchmarks.quality.suite import SUITE_PATH, read_suite
 from mtfed.cli.output import print_json
+from mtfed.protocol.definition import DEFINITION_VERSION
 from mtfed.runtime.concurrency import count_usable_cpus
 
 app = typer.Typer(no_args_is_help=True, add_completion=False)
@@ -35,8 +40,7 @@ def run_experiments(
     suite: Path = SUITE_PATH,
 ) -> None:
     """Run the unfinished runs of the matching experiments, with their parents and targets."""
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="1")
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    _prepare_workers()
     experiments, names = read_suite(suite), []
     for pattern in patterns:
         if not (matches := fnmatch.filter(experiments, pattern)):
@@ -52,6 +56,15 @@ def run_experiments(
             fnmatch.fnmatch(f"{cohort}.{seed}", item) for item in only or ["*"]
         ),
     )
+    _run_jobs(jobs, job_count)
+
+
+def _prepare_workers() -> None:
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="1")
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+
+
+def _run_jobs(jobs: Mapping[Path, Job], job_count: int) -> None:
     if unfinished := run_jobs(jobs, job_count=job_count):
         typer.echo(
             f"These jobs or their dependencies failed: {', '.join(sorted(map(str, unfinished)))}", err=True
@@ -68,6 +81,25 @@ def report_results(
     print(format_report(groups))
     if plots_directory is not None:
         plot_results(groups, plots_directory)
+
+
+@app.command("boosting")
+def compare_with_boosting(
+    cohort_directory: Path,
+    results_directory: Path,
+    *,
+    seeds: Annotated[list[int], typer.Option("--seed", help="Repeatable.")],
+    encoder: str = "small",
+    encoder_version: int = DEFINITION_VERSION,
+    round_count: Annotated[int, typer.Option(help="At least the cycle's length.")] = 25,
+    job_count: Annotated[int, typer.Option(help="The number of cores to use.")] = count_usable_cpus(),
+) -> None:
+    """Print each task's gap to pooled LightGBM after a cycle in which a tenth of the sites is absent."""
+    _prepare_workers()
+    options = {"encoder": encoder, "encoder_version": encoder_version, "absent_fraction": 0.1}
+    run = msgspec.convert(options | {"round_count": round_count, "first_scored_version": round_count}, Run)
+    _run_jobs(plan_gap_jobs(cohort_directory, results_directory, run, seeds), job_count)
+    print("\n".join(format_gaps(cohort_directory, results_directory, run, seeds)))
 
 
 @app.command("local")

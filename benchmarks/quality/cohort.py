@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
 
 from msgspec.structs import replace
 
@@ -19,7 +18,7 @@ from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
-from mtfed.protocol.definition import DEFINITION_VERSION, Definition
+from mtfed.protocol.definition import DEFINITION_VERSION, Definition, DefinitionVersion
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import load_sites
 
@@ -63,7 +62,7 @@ def load_cohort(
     *,
     encoder: str | None = None,
     seed: int | None = None,
-    format_version: Literal[1, 2, 3] = DEFINITION_VERSION,
+    format_version: DefinitionVersion = DEFINITION_VERSION,
 ) -> Cohort:
     """Load federation.toml, sites/ and test/. Features are cached in `directory`/cache."""
     configuration = read_toml(directory / "federation.toml", FederationConfiguration)

@@ -15,12 +15,12 @@ from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.fedavg import FedAvg
 from benchmarks.quality.scoring import Outputs
 from benchmarks.quality.variations import DataVariation, vary_cohort
-from mtfed.codec import Model
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.optimizer import create_optimizer
 from mtfed.learning.state import format_state
 from mtfed.protocol.base import Struct, encode
+from mtfed.protocol.definition import DEFINITION_VERSION, DefinitionVersion
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import Settings
@@ -55,6 +55,7 @@ class Run(Struct, frozen=True, kw_only=True):
     round_count: int = 30
     """The number of rounds, in addition to those of the checkpoint that the run starts from."""
     encoder: str | None = None
+    encoder_version: DefinitionVersion = DEFINITION_VERSION
     seed: int = 1
     """It overrides the seed of federation.toml."""
     settings: dict[str, dict[str, Any]] = {}
@@ -87,7 +88,10 @@ class BenchmarkFederation(InProcessFederation):
     """The federation of `run`."""
 
     def __init__(self, run: Run, cohort_directory: Path) -> None:
-        cohort = vary_cohort(load_cohort(cohort_directory, encoder=run.encoder, seed=run.seed), run.data)
+        cohort = load_cohort(
+            cohort_directory, encoder=run.encoder, seed=run.seed, format_version=run.encoder_version
+        )
+        cohort = vary_cohort(cohort, run.data)
         settings = override_settings(cohort.settings, run.settings)
         if run.absent_task:
             settings = replace(settings, encoder_quorum=1)
@@ -160,7 +164,9 @@ class BenchmarkFederation(InProcessFederation):
         slices = {tensor.name: indexes for tensor, indexes in self.definition.layout.iterate_slices()}
         for name in self.run.reset_tensors:
             encoder[slices[name]] = self.cohort.initial_model.encoder[slices[name]]
-        return self.cohort.compute_outputs(Model(encoder, self.model.heads), device=self.run.device)
+        return self.cohort.compute_outputs(
+            dataclasses.replace(self.model, encoder=encoder), device=self.run.device
+        )
 
     def save_checkpoint(self, path: Path) -> None:
         state = {name: getattr(self, name) for name in _CHECKPOINT_ATTRIBUTES}

@@ -27,6 +27,12 @@ def write_outputs(result_path: Path, outputs: Outputs) -> None:
     save_file(arrays, _get_outputs_path(result_path))
 
 
+def read_outputs(result_path: Path) -> Outputs:
+    """Return no outputs if none were written."""
+    path = _get_outputs_path(result_path)
+    return load_file(path) if path.exists() else {}
+
+
 def write_reference_rows(target_path: Path, cohort: Cohort, outputs: Outputs) -> None:
     """Store the baseline's outputs, the labels and the subjects' indexes of each task with few positives."""
     labels, subject_indexes = cohort.test.labels, np.unique(cohort.test.subject_ids, return_inverse=True)[1]
@@ -40,23 +46,26 @@ def write_reference_rows(target_path: Path, cohort: Cohort, outputs: Outputs) ->
 
 def compute_gap_errors(curve_path: Path, target_path: Path) -> Scores:
     """Return the error of each task with few positives, for the last version of a finished run."""
-    paths = [_get_outputs_path(path) for path in (curve_path, target_path)]
-    if not all(path.exists() for path in paths):
-        return {}
-    (outputs, references), errors = map(load_file, paths), {}
-    for task in sorted(outputs.keys() & references.keys()):
-        is_labelled = ~np.isnan(references[task][1])
-        reference_outputs, labels, subject_indexes = references[task][:, is_labelled]
-        comparison = compare_outputs(
-            create_task_type(TaskSettings(type="binary")),
-            federation_outputs=outputs[task][is_labelled],
-            local_outputs=reference_outputs,
-            labels=labels,
-            subject_ids=subject_indexes.astype(np.int64),
-        )
-        gap = comparison.metrics["auroc"].difference
-        errors[task] = (gap.upper - gap.lower) / _INTERVAL_WIDTH
-    return errors
+    outputs, references = read_outputs(curve_path), read_outputs(target_path)
+    return {
+        task: compute_paired_error(TaskSettings(type="binary"), outputs[task], references[task])
+        for task in sorted(outputs.keys() & references.keys())
+    }
+
+
+def compute_paired_error(task: TaskSettings, outputs: np.ndarray, reference: np.ndarray) -> float:
+    """The three rows of `reference` have the baseline's outputs, the labels and the subjects."""
+    is_labelled = ~np.isnan(reference[1])
+    reference_outputs, labels, subject_ids = reference[:, is_labelled]
+    comparison = compare_outputs(
+        create_task_type(task),
+        federation_outputs=outputs[is_labelled],
+        local_outputs=reference_outputs,
+        labels=labels,
+        subject_ids=subject_ids.astype(np.int64),
+    )
+    gap = comparison.metrics["auroc" if task.type == "binary" else "r2"].difference
+    return (gap.upper - gap.lower) / _INTERVAL_WIDTH
 
 
 def _get_outputs_path(result_path: Path) -> Path:

@@ -50,12 +50,16 @@ ROWS = st.lists(st.tuples(st.integers(1, 4), TIMES), min_size=1, max_size=10, un
 
 
 def compute_features(events, rows, features=FEATURES):
+    return create_features(events, rows, features)[:]
+
+
+def create_features(events, rows, features=FEATURES):
     table = pl.DataFrame(rows, {"subject_id": pl.Int64, "prediction_time": pl.Datetime("us")}, orient="row")
     with EventFiles.create_temporary() as files:
         builder = EventTableBuilder(features, files)
         indexes = pl.Series([CodeMatcher(features).find_index(row[2]) for row in events], dtype=pl.UInt16)
         builder.add_events(create_events(events).with_columns(code_index=indexes).drop_nulls("code_index"))
-        return EventFeatures(builder.build_table(), *(column.to_numpy() for column in table))[:]
+        return EventFeatures(builder.build_table(), *(column.to_numpy() for column in table))
 
 
 def compute_expected_channels(events, subject_id, prediction_time, spec):
@@ -129,6 +133,24 @@ def test_impossible_values_are_clipped(value):
     channels = compute_features([(1, NOW, "HR", value), (1, NOW, "AGE", -value)], [(1, NOW)])
     assert channels[0, :2, LAST].tolist() == [VALUE_LIMIT, -VALUE_LIMIT]
     assert np.abs(channels).max() == VALUE_LIMIT
+
+
+@pytest.mark.parametrize(
+    ("scores", "expected"),
+    [
+        ({30: 1, 7: -1, 2: 0.5}, [0, 1.5, math.log1p(2) / 2]),
+        ({30: 1}, [0, 0, 0]),
+        ({9: 4, 8: 9}, [4, 1, 0]),
+        ({2: -1e30}, [-10, 0, math.log1p(1) / 2]),
+        ({3: 9, 2: 1, 1: math.nan}, [0, 0, math.log1p(3) / 2]),
+        ({3: 9, 2: math.nan, 1: 1, -1: 20}, [0, 0, math.log1p(3) / 2]),
+    ],
+)
+def test_an_entry_has_the_excess_the_change_and_the_recent_count(scores, expected):
+    spec = FEATURES[0]
+    events = [(1, subtract_hours(age), spec.code, spec.mean + z * spec.std) for age, z in scores.items()]
+    entries = create_features(events, [(1, NOW)]).gather_rows(np.arange(1))
+    np.testing.assert_allclose(entries.channels[0, CHANNEL_COUNT:], expected, atol=1e-6)
 
 
 def test_birth_event_gives_the_age():

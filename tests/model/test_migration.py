@@ -38,6 +38,8 @@ pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 class Federation:
     """A model with a head and a pending change. Each letter of a string of codes is one code."""
 
+    scalings = {}
+
     def __init__(self, directory, encoder, *, format_version=2):
         self._path = directory / "features.csv"
         self.initial_definition, model = create_definition(
@@ -97,7 +99,9 @@ class Federation:
         self.model = dataclasses.replace(self.model, encoder=(values + 0.01 * gradients.sign()).numpy())
 
     def _write_configuration(self, codes, encoder, **options):
-        self._path.write_text("code,mean,std\n" + "".join(f"{code},0,1\n" for code in codes))
+        self._path.write_text(
+            "code,mean,std\n" + "".join(f"{code},{self.scalings.get(code, '0,1')}\n" for code in codes)
+        )
         return FederationConfiguration(
             name="test",
             features=self._path,
@@ -304,3 +308,25 @@ def test_a_small_encoder_is_migrated_on_one_thread(tmp_path):
     ):
         federation.migrate_model("abcdex")
     assert (thread_counts, torch.get_num_threads()) == ({1}, 8)
+
+
+class MixedFederation(Federation):
+    """Its codes differ in their skew, and in their rows of a built-in encoder's input layer."""
+
+    scalings = {"b": ",", "c": "1.4,1.3", "e": "-40,80", "y": ","}
+
+
+def test_an_earlier_built_in_encoder_migrates_to_the_latest_with_its_predictions(tmp_path):
+    federation = MixedFederation(tmp_path, "small", format_version=3)
+    expected = federation.compute_outputs()
+    assert federation.migrate_model("edcba").migration.specification.format_version == 3
+    assert federation.migrate_model("xabcdey", version=4).output_error == 0
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
+    assert federation.get_definition().format_version == 4
+
+
+def test_codes_with_and_without_a_quantity_keep_their_weights_in_another_order(tmp_path):
+    federation = MixedFederation(tmp_path, "small", format_version=4)
+    expected = federation.compute_outputs("bcde")
+    assert federation.migrate_model("yecxbd").output_error == 0
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)

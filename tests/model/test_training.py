@@ -48,7 +48,7 @@ def concatenate_values(result):
 
 
 def test_builtin_encoders_have_their_stated_sizes():
-    assert Encoder("small", create_schema(32)).layout.parameter_count == pytest.approx(100_000, rel=0.05)
+    assert Encoder("small", create_schema(32)).layout.parameter_count == pytest.approx(124_000, rel=0.05)
     layout = Encoder("40m", create_schema(32)).layout
     assert layout.parameter_count == pytest.approx(40e6, rel=0.02)
     assert sum(spec.size for spec in layout.tensors if not spec.is_quantized) < 2000

@@ -11,7 +11,7 @@ from mtfed.model.encoders import gated_block
 from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.gated_block import has_kernel
-from mtfed.protocol.definition import Subspace
+from mtfed.protocol.definition import DEFINITION_VERSION, Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
 from tests.model.training_setup import create_schema
 
@@ -40,7 +40,9 @@ def precision(request, monkeypatch):
 
 @pytest.fixture
 def encoder(monkeypatch):
-    monkeypatch.setitem(BUILTIN_FACTORIES, ("40m", 3), functools.partial(WideEncoder, gate_count=GATE_COUNT))
+    monkeypatch.setitem(
+        BUILTIN_FACTORIES, ("40m", DEFINITION_VERSION), functools.partial(WideEncoder, gate_count=GATE_COUNT)
+    )
     return Encoder("40m", create_schema(CODE_COUNT))
 
 

@@ -6,7 +6,7 @@ import msgspec
 
 from mtfed.data.schema import read_features
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
 
@@ -14,7 +14,12 @@ from mtfed.protocol.learning import TaskSettings
 def has_model_change(federation: FederationConfiguration, definition: Definition) -> bool:
     """Return whether `federation` has other features or another encoder than `definition`."""
     features = tuple(msgspec.structs.replace(item, is_optional=msgspec.UNSET) for item in definition.features)
-    return (read_features(federation.features), federation.model.encoder) != (features, definition.encoder)
+    version = federation.model.version if definition.encoder in BUILTIN_ENCODERS else None
+    return (
+        read_features(federation.features) != features
+        or federation.model.encoder != definition.encoder
+        or version not in (None, definition.format_version)
+    )
 
 
 def check_fixed_keys(

@@ -53,6 +53,11 @@ async def plan_model_change(
             f"The encoder changes from {definition.encoder} to {target.encoder}, "
             f"which has {target.layout.parameter_count:,} parameters."
         )
+    elif target.format_version != definition.format_version:
+        descriptions.append(
+            f"The encoder changes from version {definition.format_version} to {target.format_version}, "
+            f"which has {target.layout.parameter_count:,} parameters."
+        )
     descriptions.append(
         f"{len(migration.mapping.runs)} of {len(target.layout.tensors)} tensors and "
         f"{'all' if migration.head_runs else 'no'} heads carry over. "

@@ -17,6 +17,7 @@ from mtfed.codec.kernels import sum_squares
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.optimizer_state import parse_state, serialize_state
+from mtfed.learning.schedule import compute_step_gain
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.whitening import whiten_step
 from mtfed.protocol.base import Buffer
@@ -64,7 +65,7 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings, rate = plan.settings.aggregation, get_directive(plan).rate
     return [
         TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(get_state(plan).squared_errors)),
-        NesterovMomentum(settings.momentum, learning_rate=rate),
+        NesterovMomentum(settings.momentum, learning_rate=compute_step_gain(plan) * rate),
         HashedGain(get_directive(plan).hashed_gain),
         Whitening(
             settings.whitening_gain,

@@ -37,6 +37,8 @@ _WHITENING_DAMPING = 0.3
 """The damping at a data factor of 1, relative to the mean eigenvalue."""
 _MAXIMUM_DECAY = 0.27
 """A stronger decay erases the features of a rare task."""
+_FULL_STEP_EVENT_COUNT = 4000
+_MINIMUM_STEP_GAIN = 0.5
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _MAXIMUM_NOISE_FACTOR = 10
@@ -141,6 +143,18 @@ def compute_weight_decay(
     """
     decay = _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2
     return rate * min(decay, _MAXIMUM_DECAY / max(peak_rate, RESTART_PEAK_RATE))
+
+
+def compute_step_gain(plan: RoundPlan) -> float:
+    """Return the factor on the encoder's step, which its decay lacks. It is bit-exact on any CPU.
+
+    With few events the decay is at its limit, so only a shorter step regularizes further. Sites with
+    a privacy budget memorize nothing, and have too few rounds for a shorter step.
+    """
+    if any(member.noise_scope == "budget" for member in plan.members.values()):
+        return 1.0
+    event_count = math.fsum(get_directive(plan).event_counts.values())
+    return min(max(event_count / _FULL_STEP_EVENT_COUNT, _MINIMUM_STEP_GAIN), 1.0)
 
 
 def compute_hashed_gain(event_count: float) -> float:

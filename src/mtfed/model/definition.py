@@ -1,8 +1,8 @@
 """Creating a federation's definition and version 0."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import get_args
 
 import msgspec
 import safetensors.torch
@@ -11,18 +11,22 @@ import torch
 from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_new_features
 from mtfed.data.vocabulary import normalize_spelling
+from mtfed.model.encoders.architectures import BUILTIN_FACTORIES
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, FeatureSpec
+from mtfed.protocol.definition import (
+    BUILTIN_ENCODERS,
+    DEFINITION_VERSION,
+    Definition,
+    DefinitionVersion,
+    FeatureSpec,
+)
 from mtfed.protocol.errors import ConfigurationError
 
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
 """Buffers and frozen parameters travel in the definition up to this many bytes in total."""
-
-_EARLIER_TENSOR_NAMES: dict[str, Literal[1, 2]] = {"block_0_expansion": 1, "branch_0_expansion": 2}
-"""Initial weights with such a tensor select the built-in architecture of that definition version."""
 
 
 class _ExportedDefinition(msgspec.Struct):
@@ -34,16 +38,17 @@ def create_definition(
     *,
     federation_id: str,
     public_key: bytes,
-    format_version: Literal[1, 2, 3] = DEFINITION_VERSION,
+    format_version: DefinitionVersion = DEFINITION_VERSION,
     stored_features: Sequence[FeatureSpec] = (),
 ) -> tuple[Definition, Model]:
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
     features = read_new_features(configuration.features, stored_features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
     weights = {} if weights_path is None else read_weights(weights_path)
-    for tensor_name, earlier_version in _EARLIER_TENSOR_NAMES.items():
-        if name in BUILTIN_ENCODERS and any(key.endswith(tensor_name) for key in weights):
-            format_version = earlier_version
+    if name in BUILTIN_ENCODERS:
+        format_version = (
+            configuration.model.version or _find_weights_version(name, features, weights) or format_version
+        )
     encoder = Encoder(name, features, seed=configuration.seed, definition_version=format_version)
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:
@@ -78,6 +83,19 @@ def create_definition(
         check_initial_encoder(definition, model.encoder)
         return definition, model
     return definition, create_initial_model(encoder.layout, configuration.seed)
+
+
+def _find_weights_version(
+    name: str, features: Sequence[FeatureSpec], weights: Mapping[str, torch.Tensor]
+) -> DefinitionVersion | None:
+    """Return the latest version of the built-in encoder `name` whose tensors `weights` has."""
+    shapes = {key.removeprefix("encoder."): tuple(tensor.shape) for key, tensor in weights.items()}
+    versions: tuple[DefinitionVersion, ...] = get_args(DefinitionVersion) if weights else ()
+    for version in reversed(versions):
+        specs = BUILTIN_FACTORIES[name, version](features).specs.values()
+        if all(shapes.get(spec.name) == spec.shape for spec in specs):
+            return version
+    return None
 
 
 def create_initial_snapshot(encoder: Encoder) -> Model:

@@ -12,7 +12,7 @@ _FILTER_MATRIX = create_filter_matrix(FIXED_FILTERS)
 
 def filter_features(batch: Batch) -> Tensor:
     """Return `[row_count, code_count * FILTER_COUNT]`: the built-in encoders' fixed filters of each code."""
-    return batch.scatter_entries(batch.channels @ _FILTER_MATRIX.to(batch.channels.device)).flatten(1)
+    return batch.scatter_entries(batch.dense_channels @ _FILTER_MATRIX.to(batch.channels.device)).flatten(1)
 
 
 def compute_path_outputs(inputs: Tensor, rows: Tensor) -> Tensor:

@@ -13,6 +13,7 @@ import tomli_w
 from msgspec import inspect
 
 from mtfed.protocol.base import Count, Struct, T, encode
+from mtfed.protocol.definition import DefinitionVersion
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.settings import Settings
 
@@ -24,6 +25,8 @@ _MAXIMUM_SETTINGS_SIZE = 8 * 1024**2
 
 class ModelConfiguration(Struct, frozen=True, kw_only=True):
     encoder: str = "small"
+    version: DefinitionVersion | None = None
+    """The architecture of a built-in encoder. By default it stays as it is, and a new one is the latest."""
     initial_weights: Path | None = None
     """A safetensors file with the encoder's starting weights."""
 

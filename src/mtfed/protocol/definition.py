@@ -9,7 +9,8 @@ from msgspec.structs import asdict, replace
 
 from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, PositiveCount, PublicKey, Struct
 
-DEFINITION_VERSION: Final = 3
+DefinitionVersion = Literal[1, 2, 3, 4]
+DEFINITION_VERSION: Final = 4
 BUILTIN_ENCODERS = ("small", "40m")
 
 FeatureKind = Literal["measurement", "score", "flag", "category", "occurrence"]
@@ -81,7 +82,7 @@ class Subspace(Struct, frozen=True, kw_only=True):
 class ModelSpecification(Struct, frozen=True, kw_only=True):
     """The fields of a `Definition` that a migration replaces. A version's signed model hash covers them."""
 
-    format_version: Literal[1, 2, 3]
+    format_version: DefinitionVersion
     encoder: str
     features: tuple[FeatureSpec, ...]
     layout: Layout
@@ -93,7 +94,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True):
 class Definition(Struct, frozen=True, kw_only=True):
     """The identity and one model specification. The stored and hashed definition has that of version 0."""
 
-    format_version: Literal[1, 2, 3] = DEFINITION_VERSION
+    format_version: DefinitionVersion = DEFINITION_VERSION
     """It selects the architecture of a built-in encoder."""
     federation_id: str
     """Random. Every signature covers it."""

@@ -16,13 +16,17 @@ from mtfed.data.features import (
     AGE_STD_YEARS,
     BIN_COUNT,
     BIN_EDGE_HOURS,
-    CHANNEL_COUNT,
+    CHANGE,
+    ENTRY_CHANNEL_COUNT,
+    EXCESS,
+    EXTENDED_VALUE_LIMIT,
     LAST,
     LOG_COUNT,
     MAXIMUM,
     MEAN,
     MINIMUM,
     RECENCY,
+    RECENT_LOG_COUNT,
     SUMMARY_CHANNEL_COUNT,
     VALUE_LIMIT,
 )
@@ -84,10 +88,15 @@ def compile_channel_kernel() -> None:
 
 
 @compile_kernel
+def _clip_value(value: float, limit: float) -> float:
+    return min(max(value, -limit), limit)
+
+
+@compile_kernel
 def _add_value(totals: _Totals, value: float) -> _Totals:
     if math.isnan(value):
         return totals
-    value = min(max(value, -VALUE_LIMIT), VALUE_LIMIT)
+    value = _clip_value(value, VALUE_LIMIT)
     return totals[0] + 1, totals[1] + value, value, min(totals[3], value), max(totals[4], value)
 
 
@@ -121,7 +130,7 @@ def compute_entries(
             series_ranges[row] = events.series_starts[subject], events.series_stops[subject]
     capacity = (series_ranges[:, 1] - series_ranges[:, 0]).sum()
     offsets, codes = np.zeros(len(subject_ids) + 1, np.int64), np.empty(capacity, np.int32)
-    output, entry = np.zeros((capacity, CHANNEL_COUNT), np.float32), 0
+    output, entry = np.zeros((capacity, ENTRY_CHANNEL_COUNT), np.float32), 0
     for row in range(len(subject_ids)):
         for series in range(series_ranges[row, 0], series_ranges[row, 1]):
             start, stop = events.event_offsets[series], events.event_offsets[series + 1]
@@ -134,7 +143,7 @@ def compute_entries(
                 end_time = row_times[row] - _BIN_END_AGES[bin_index]
                 if cursor == stop or times[cursor] > end_time:
                     continue
-                previous_totals = totals
+                previous_totals, bin_start = totals, cursor
                 # Bisect for the last checkpoint in the bin, then add the events that follow it.
                 low, high = cursor // CHECKPOINT_INTERVAL, (stop - 1) // CHECKPOINT_INTERVAL
                 while low < high:
@@ -161,6 +170,8 @@ def compute_entries(
                     output[entry, channel] = (totals[1] - previous_totals[1]) / (
                         totals[0] - previous_totals[0]
                     )
+                if bin_index == BIN_COUNT - 1:
+                    output[entry, RECENT_LOG_COUNT] = math.log1p(cursor - bin_start) / 2
             is_static = times[cursor - 1] == STATIC_TIME
             age = 0 if is_static else row_times[row] - times[cursor - 1]
             output[entry, LOG_COUNT] = math.log1p(cursor - start) / 2
@@ -169,6 +180,12 @@ def compute_entries(
             if value_count > 0:
                 output[entry, LAST], output[entry, MEAN] = last, value_sum / value_count
                 output[entry, MINIMUM], output[entry, MAXIMUM] = minimum, maximum
+                newest = (values[cursor - 1] - mean) / std
+                previous = (values[max(cursor - 2, start)] - mean) / std
+                if not math.isnan(newest):
+                    output[entry, EXCESS] = _clip_value(newest, EXTENDED_VALUE_LIMIT) - last
+                if not math.isnan(newest - previous):
+                    output[entry, CHANGE] = last - _clip_value(previous, VALUE_LIMIT)
             elif events.is_birth[code] and not is_static:
                 years = age / _MICROSECONDS_PER_YEAR
                 output[entry, : MEAN + 1] = min((years - AGE_MEAN_YEARS) / AGE_STD_YEARS, VALUE_LIMIT)

@@ -6,6 +6,8 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from mtfed.data.features import CHANNEL_COUNT, ENTRY_CHANNEL_COUNT
+
 
 @dataclass(frozen=True, eq=False)
 class SparseRows:
@@ -16,13 +18,14 @@ class SparseRows:
     """The index of each row's first entry, followed by the entry count."""
     codes: NDArray[np.int32]
     channels: NDArray[np.float32]
-    """`[entry_count, CHANNEL_COUNT]`"""
+    """`[entry_count, ENTRY_CHANNEL_COUNT]`"""
 
     @classmethod
     def from_dense(cls, features: NDArray[np.float32]) -> "SparseRows":
         row_indexes, codes = np.nonzero(features.any(axis=2))
         offsets = row_indexes.searchsorted(np.arange(len(features) + 1))
-        channels = features[row_indexes, codes].astype(np.float32, copy=False)
+        channels = np.zeros((len(codes), ENTRY_CHANNEL_COUNT), np.float32)
+        channels[:, :CHANNEL_COUNT] = features[row_indexes, codes]
         return cls(features.shape[1], offsets, codes.astype(np.int32), channels)
 
     @classmethod
@@ -39,8 +42,8 @@ class SparseRows:
         return np.repeat(np.arange(len(self)), np.diff(self.offsets))
 
     def to_dense(self) -> NDArray[np.float32]:
-        features = np.zeros((len(self), self.code_count, self.channels.shape[1]), np.float32)
-        features[self.row_indexes, self.codes] = self.channels
+        features = np.zeros((len(self), self.code_count, CHANNEL_COUNT), np.float32)
+        features[self.row_indexes, self.codes] = self.channels[:, :CHANNEL_COUNT]
         return features
 
     def gather_rows(self, rows: NDArray[np.intp]) -> "SparseRows":

@@ -13,6 +13,7 @@ from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.gated_block import GatedBlock, compile_block_kernel, has_kernel
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
+from mtfed.model.encoders.series_basis import BASIS_SIZE, SeriesBasis, has_quantity
 from mtfed.model.encoders.trained_tensors import RowAdapter
 from mtfed.protocol.definition import FeatureSpec, TensorSpec
 
@@ -78,6 +79,8 @@ class EncoderControls:
     gain_exponent = 0.0
     """A hashed matrix's step is longer by this power of its size over its coefficient count. Such a matrix
     has no weight decay, so a gain makes an ordinary network overfit. See journal/additive-code.md."""
+    quantity_rows: Mapping[str, Tensor] = {}
+    """By matrix, the indexes of the rows of the codes with a quantity. Their rates follow their weights."""
 
     dropout_rate = 0.0
     allows_bfloat16 = False
@@ -93,6 +96,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     The filter reduces a code's channels (summaries, and ordered time bins with their masks) to six
     values. It is a fixed linear map plus a learned linear map and a small learned MLP, which can
     treat a missing bin differently from an average value. It maps a code without events to zeros.
+    With `has_basis`, a code that has a quantity adds the values of `SeriesBasis`.
     """
 
     preserves_parameters = can_freeze_codes = True
@@ -106,11 +110,12 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         width: int,
         filters: _Filters,
         active_code_count: float = math.inf,
-        row_counts: Sequence[int] = (),
+        has_basis: bool = False,
     ) -> None:
-        """`row_counts` are those of `CodeRows`. By default, each code has a row for each filter."""
         super().__init__()
-        self.code_rows = CodeRows(row_counts or [len(filters)] * len(features))
+        has_curves = [has_basis and has_quantity(feature) for feature in features]
+        self.code_rows = CodeRows([len(filters) + BASIS_SIZE * value for value in has_curves])
+        self._basis = SeriesBasis(features) if any(has_curves) else None
         self.specs: dict[str, TensorSpec] = {}
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""
@@ -126,6 +131,9 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         )
         gain = math.sqrt(max(self.code_rows.primary_count / active_code_count, 1))
         self.input_weight = self._add_matrix("input_weight", self.code_rows.row_count, width, gain=gain)
+        if self._basis:
+            rows = torch.tensor(has_curves).repeat_interleave(self.code_rows.row_counts).nonzero()[:, 0]
+            self.quantity_rows = {"input_weight": rows}
         self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
 
     def _embed_codes(self, batch: Batch) -> Tensor:
@@ -147,9 +155,10 @@ class BuiltinEncoder(nn.Module, EncoderControls):
 
     def filter_entries(self, primary: Batch) -> Tensor:
         """Return `[entry_count, value_count]`: the values that multiply the rows of each entry's code."""
-        channels = primary.channels
+        channels = primary.dense_channels
         linear = channels @ (self.filter_weight + self._fixed_filter.to(channels.device))
-        return torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
+        values = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
+        return torch.cat([values, self._basis.compute_values(primary)], 1) if self._basis else values
 
     def _add_matrix(
         self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
@@ -180,9 +189,19 @@ class BuiltinEncoder(nn.Module, EncoderControls):
 class SmallEncoder(BuiltinEncoder):
     """One residual block of gated units, which form products of features from the first round."""
 
-    def __init__(self, features: Sequence[FeatureSpec], *, active_code_count: float = math.inf) -> None:
+    def __init__(
+        self,
+        features: Sequence[FeatureSpec],
+        *,
+        active_code_count: float = _ACTIVE_CODE_COUNT,
+        has_basis: bool = True,
+    ) -> None:
         super().__init__(
-            features, width=EMBEDDING_SIZE, filters=FIXED_FILTERS, active_code_count=active_code_count
+            features,
+            width=EMBEDDING_SIZE,
+            filters=FIXED_FILTERS,
+            active_code_count=active_code_count,
+            has_basis=has_basis,
         )
         self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
         self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
@@ -211,9 +230,15 @@ class WideEncoder(BuiltinEncoder):
 
     adapted_names = ("gated_expansion", "gated_projection")
 
-    def __init__(self, features: Sequence[FeatureSpec], *, gate_count: int = _WIDE_GATE_COUNT) -> None:
+    def __init__(
+        self, features: Sequence[FeatureSpec], *, gate_count: int = _WIDE_GATE_COUNT, has_basis: bool = True
+    ) -> None:
         super().__init__(
-            features, width=_WIDE_WIDTH, filters=FIXED_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
+            features,
+            width=_WIDE_WIDTH,
+            filters=FIXED_FILTERS,
+            active_code_count=_ACTIVE_CODE_COUNT,
+            has_basis=has_basis,
         )
         self.gated_expansion = self._add_tensor(
             "gated_expansion",
@@ -260,7 +285,7 @@ class Version2LargeEncoder(SmallEncoder):
     """The "40m" of definition version 2: `SmallEncoder`, and then a slowly trained residual branch."""
 
     def __init__(self, features: Sequence[FeatureSpec]) -> None:
-        super().__init__(features)
+        super().__init__(features, active_code_count=math.inf, has_basis=False)
         add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
         self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
         self._blocks = [
@@ -314,9 +339,11 @@ def _apply_blocks(hidden: Tensor, blocks: Sequence[tuple[Tensor, Tensor]]) -> Te
 BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[Sequence[FeatureSpec]], BuiltinEncoder]] = {
     ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
     ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
-    ("small", 2): SmallEncoder,
+    ("small", 2): partial(SmallEncoder, active_code_count=math.inf, has_basis=False),
     ("40m", 2): Version2LargeEncoder,
-    ("small", 3): partial(SmallEncoder, active_code_count=_ACTIVE_CODE_COUNT),
-    ("40m", 3): WideEncoder,
+    ("small", 3): partial(SmallEncoder, has_basis=False),
+    ("40m", 3): partial(WideEncoder, has_basis=False),
+    ("small", 4): SmallEncoder,
+    ("40m", 4): WideEncoder,
 }
 """The keys are an encoder's name and the definition's format version."""

@@ -6,7 +6,9 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.nn import functional
 
+from mtfed.data.features import CHANNEL_COUNT, ENTRY_CHANNEL_COUNT
 from mtfed.data.features.sparse_rows import RowFeatures, SparseRows, gather_rows
 
 
@@ -19,7 +21,7 @@ class Batch:
     row_indexes: Tensor
     codes: Tensor
     channels: Tensor
-    """`[entry_count, CHANNEL_COUNT]`"""
+    """`[entry_count, ENTRY_CHANNEL_COUNT]`"""
     is_frozen: Tensor | None = None
     """Where it is true, the entry adds no gradient to the weights of its code."""
 
@@ -41,12 +43,17 @@ class Batch:
             code_count=features.shape[1],
             row_indexes=row_indexes,
             codes=codes,
-            channels=features[row_indexes, codes],
+            channels=functional.pad(features[row_indexes, codes], (0, ENTRY_CHANNEL_COUNT - CHANNEL_COUNT)),
         )
+
+    @property
+    def dense_channels(self) -> Tensor:
+        """`[entry_count, CHANNEL_COUNT]`"""
+        return self.channels[:, :CHANNEL_COUNT]
 
     def to_dense(self) -> Tensor:
         """Return `[row_count, code_count, CHANNEL_COUNT]`."""
-        return self.scatter_entries(self.channels)
+        return self.scatter_entries(self.dense_channels)
 
     def scatter_entries(self, values: Tensor) -> Tensor:
         """Map `[entry_count, size]` to `[row_count, code_count, size]`, with zeros for the absent codes."""

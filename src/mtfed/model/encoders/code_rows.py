@@ -1,6 +1,6 @@
 """The rows that the codes have in the input layer of a built-in encoder."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import torch
@@ -28,6 +28,16 @@ class CodeRows:
             offsets < counts[primary, None], self.row_count
         )
         """`[primary_count, value_count]`. The unused values go to one column beyond the last row."""
+
+    def pair_rows(self, target: "CodeRows", target_indexes: Mapping[int, int]) -> list[tuple[int, int]]:
+        """Return the rows with one meaning here and in `target`, whose codes `target_indexes` gives."""
+        counts, target_counts = self.row_counts.tolist(), target.row_counts.tolist()
+        starts, target_starts = self.first_rows.tolist(), target.first_rows.tolist()
+        return [
+            (starts[code] + offset, target_starts[target_code] + offset)
+            for code, target_code in sorted(target_indexes.items())
+            for offset in range(min(counts[code], target_counts[target_code]))
+        ]
 
     def select_primary(self, batch: Batch) -> Batch:
         """Return the entries of the primary codes, which are numbered from 0 in the order of the schema."""

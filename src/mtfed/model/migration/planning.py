@@ -24,10 +24,16 @@ from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
 from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.evaluation import limit_threads
-from mtfed.model.migration.tensor_mappings import EMBEDDING, CodePairs, merge_runs, pair_codes
+from mtfed.model.migration.tensor_mappings import (
+    EMBEDDING,
+    CodePairs,
+    merge_runs,
+    pair_codes,
+    pair_input_rows,
+)
 from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
 from mtfed.protocol.errors import ConfigurationError
 
@@ -54,8 +60,9 @@ def plan_migration(
 ) -> PlannedMigration:
     """Plan the migration of the federation whose latest version is `model`, with the definition `source`."""
     target, initial_values = _create_target(configuration, source)
-    codes = pair_codes(source.features, target.features)
+    is_same_encoder = (target.encoder, target.format_version) == (source.encoder, source.format_version)
     encoder = load_encoder(target, device="cpu")
+    codes = pair_input_rows(source, encoder, pair_codes(source.features, target.features))
     with limit_threads(target.layout), seed_generators(0, encoder.device):
         sources, reference = _evaluate_source(source, model, codes)
         if not target.constants:  # The factory must reproduce constants that the specification lacks.
@@ -66,7 +73,7 @@ def plan_migration(
             target, encoder, torch.from_numpy(initial_values), sources=sources, codes=codes
         )
         error = None if reference is None else transfer.minimize_error(reference)
-        if reference is not None and target.encoder == source.encoder:
+        if reference is not None and is_same_encoder:
             transfer.check_code_change(reference)
     if target.constants:
         constants = encoder.serialize_constants()
@@ -75,7 +82,7 @@ def plan_migration(
     choices = transfer.choices
     runs = {key: runs for key in encoder.parameters if (runs := choices[key].runs) is not None}
     is_complete = len(runs) == len(target.layout.tensors) == len(source.layout.tensors)
-    keeps_heads = is_complete and (error is None or target.encoder == source.encoder)
+    keeps_heads = is_complete and (error is None or is_same_encoder)
     head_runs: tuple[IndexRun, ...] = ()
     removed_outputs: tuple[float, ...] = ()
     if (axes := choices[EMBEDDING].runs) and (
@@ -106,10 +113,10 @@ def plan_migration(
 
 
 def _create_target(configuration: FederationConfiguration, source: Definition) -> tuple[Definition, Vector]:
-    """Return the new definition and its initial weights. An unchanged encoder keeps its architecture."""
+    """Return the new definition and its initial weights. By default, an encoder keeps its version."""
     is_same_encoder = configuration.model.encoder == source.encoder
     if is_same_encoder:
-        configuration = replace(configuration, model=ModelConfiguration(encoder=source.encoder))
+        configuration = replace(configuration, model=replace(configuration.model, initial_weights=None))
     target, initial_model = create_definition(
         configuration,
         federation_id=source.federation_id,

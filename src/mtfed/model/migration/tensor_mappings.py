@@ -1,7 +1,7 @@
 """How the entries of an encoder's tensors correspond under two feature schemas."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import msgspec
@@ -9,9 +9,10 @@ import numpy as np
 
 from mtfed.codec.migration import AxisRuns, IndexRun
 from mtfed.data.rules.codes import CodeMatcher
+from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.base import Count, Struct
-from mtfed.protocol.definition import Definition, FeatureSpec
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 
 EMBEDDING = "<output>"
@@ -33,6 +34,8 @@ class CodePairs:
     target_count: int
     target_indexes: dict[int, int]
     """The new index of each code that both schemas have, by its old index."""
+    input_rows: tuple[IndexRun, ...] | None = None
+    """Between two built-in encoders, whose codes differ in their rows: the runs of the input layer's."""
 
 
 def pair_codes(source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]) -> CodePairs:
@@ -45,6 +48,15 @@ def pair_codes(source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]) -> 
         and source_matcher.find_index(target[target_index].code) == source_index
     }
     return CodePairs(source_count=len(source), target_count=len(target), target_indexes=target_indexes)
+
+
+def pair_input_rows(source: Definition, target: Encoder, codes: CodePairs) -> CodePairs:
+    """Return `codes` with their `input_rows`, if both encoders are built in."""
+    if source.encoder not in BUILTIN_ENCODERS or not isinstance(target.module, BuiltinEncoder):
+        return codes
+    source_rows = BUILTIN_FACTORIES[source.encoder, source.format_version](source.features).code_rows
+    pairs = source_rows.pair_rows(target.module.code_rows, codes.target_indexes)
+    return replace(codes, input_rows=merge_runs(pairs))
 
 
 class CodeAxes:
@@ -88,6 +100,8 @@ class CodeAxes:
             return None
         axes = zip(source_shape, shape, self.sizes_per_code.get(key, [0] * len(shape)), strict=True)
         runs = tuple(_map_axis(codes, order, *sizes) for sizes in axes)
+        if key == "input_weight" and codes.input_rows is not None:
+            runs = (codes.input_rows, *runs[1:])
         return runs if all(runs) else None
 
 

@@ -32,6 +32,9 @@ _RELATIVE_RATE_FACTOR = 6.0
 _FREQUENCY_FLOOR = 0.01
 _FREQUENCY_EXPONENT = 0.5
 """An input's scale is inversely proportional to this power of its frequency plus `_FREQUENCY_FLOOR`."""
+_RELEVANCE_EXPONENT = 0.7
+_RELEVANCE_RANGE = (0.5, 2.0)
+"""The scale of a quantity's input is this power of the norm of its weights, relative to their RMS norm."""
 _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 _SAMPLING_DAMPING = 1.5
@@ -75,8 +78,11 @@ class LocalOptimizer:
                 recorder.inputs.get(id(tensor.operand)),
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
                 damping=damping,
+                quantity_rows=encoder.controls.quantity_rows.get(name),
             )
-            for tensor, scale in zip(encoder.trained_tensors, self._step_scales, strict=True)
+            for name, tensor, scale in zip(
+                encoder.parameters, encoder.trained_tensors, self._step_scales, strict=True
+            )
         ]
 
     def apply_gradients(self, error_ratio: float) -> None:
@@ -125,14 +131,20 @@ class LocalOptimizer:
 
 class _TensorOptimizer:
     def __init__(
-        self, tensor: TrainedTensor, inputs: tuple[Tensor, int] | None, *, step_size: float, damping: float
+        self,
+        tensor: TrainedTensor,
+        inputs: tuple[Tensor, int] | None,
+        *,
+        step_size: float,
+        damping: float,
+        quantity_rows: Tensor | None,
     ) -> None:
         self._tensor, self._step_size = tensor, step_size
-        self._preconditioner = (
-            _InputPreconditioner(tensor.project_inputs(*inputs), inputs[1], damping)
-            if inputs
-            else _Preconditioner()
-        )
+        self._preconditioner = _Preconditioner()
+        if inputs:
+            rows = tensor.project_inputs(*inputs)
+            scales = _compute_input_scales(rows, tensor.parameter.detach(), quantity_rows)
+            self._preconditioner = _InputPreconditioner(rows, inputs[1], scales, damping)
         self.coefficients = tensor.parameter.new_zeros(tensor.shape)
         self._squared_norm_sum, self._value_count, self._rate = 0.0, 0, 0.0
         self.step_sum_bound = 0.0
@@ -162,6 +174,23 @@ class _TensorOptimizer:
         return self._rate * noise
 
 
+def _compute_input_scales(inputs: Tensor, weights: Tensor, quantity_rows: Tensor | None) -> Tensor | None:
+    """Return each input's factor on the root of its rate, or None if all are about 1.
+
+    Under weight decay, a rate acts as a prior's variance. A rare code needs a wide prior. Of the many inputs
+    of the quantities few matter, and those have large weights. One whose weights are zero is new.
+    """
+    frequencies = (inputs != 0).float().mean(0)
+    if quantity_rows is None and frequencies.min() >= 1 / 2:
+        return None
+    scales = ((1 + _FREQUENCY_FLOOR) / (frequencies + _FREQUENCY_FLOOR)) ** _FREQUENCY_EXPONENT
+    if quantity_rows is not None and len(scales) == len(weights):  # Else the subspace has mixed the rows.
+        squares = weights[quantity_rows].square().sum(1)
+        relevances = (squares / squares.mean()).pow(_RELEVANCE_EXPONENT / 2).clamp(*_RELEVANCE_RANGE)
+        scales[quantity_rows] = relevances.where(squares > 0, 1)
+    return scales
+
+
 class _Preconditioner:
     """Transforms one tensor's gradient in place. This one is for a tensor whose inputs are unknown."""
 
@@ -169,7 +198,7 @@ class _Preconditioner:
     """The largest factor of `scale_inputs`."""
 
     def scale_inputs(self, gradient: Tensor) -> None:
-        """Raise the rate of an input that is seldom nonzero, such as a rare code. A step needs it twice."""
+        """Apply the factors of `_compute_input_scales`. A step needs them twice."""
 
     def whiten_inputs(self, gradient: Tensor) -> None:
         """Lower the rate of the directions in which the scaled inputs are largest."""
@@ -178,12 +207,10 @@ class _Preconditioner:
 class _InputPreconditioner(_Preconditioner):
     """Equalizes the curvature along the input axis of one matrix. It uses no label."""
 
-    def __init__(self, inputs: Tensor, input_axis: int, damping: float) -> None:
+    def __init__(self, inputs: Tensor, input_axis: int, scales: Tensor | None, damping: float) -> None:
         self._input_axis = input_axis
-        frequencies = (inputs != 0).float().mean(0)
-        scales = ((1 + _FREQUENCY_FLOOR) / (frequencies + _FREQUENCY_FLOOR)) ** _FREQUENCY_EXPONENT
-        self._scales = scales[:, None] if frequencies.min() < 1 / 2 else None
-        if self._scales is not None:
+        self._scales = None if scales is None else scales[:, None]
+        if scales is not None:
             inputs, self.largest_scale = inputs * scales, float(scales.max())
         inputs = inputs[torch.randperm(len(inputs))[:PRECONDITIONER_ROW_COUNT]]
         gram = inputs @ inputs.T

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
+from mtfed.data.features import CHANNEL_COUNT
 from mtfed.data.features.sparse_rows import gather_rows
 from mtfed.model.training.local_round import RoundContext
 from mtfed.protocol.validation import Baseline
@@ -86,8 +87,9 @@ def _describe_subjects(dataset: Dataset, task: str, sample: Subjects) -> Subject
     hashed = np.flatnonzero(is_last & (indexes < _FEATURE_SUBJECT_COUNT))
     subjects["feature_hash"] = 0
     features = gather_rows(dataset.features, rows[hashed])
+    channels = features.channels[:, :CHANNEL_COUNT]
     hashes = [
-        zlib.crc32(features.channels[start:stop].tobytes(), zlib.crc32(features.codes[start:stop].tobytes()))
+        zlib.crc32(channels[start:stop].tobytes(), zlib.crc32(features.codes[start:stop].tobytes()))
         for start, stop in itertools.pairwise(features.offsets)
     ]
     np.bitwise_xor.at(subjects["feature_hash"], indexes[hashed], np.array(hashes, np.uint32))
