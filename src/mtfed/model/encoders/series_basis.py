@@ -22,8 +22,8 @@ _LAST_GAIN = 1.0
 _CHANGE_GAIN = 1.0
 _RECENCY_GAIN = 2.0
 _COUNT_GAIN = 0.7
-_TYPICAL_RECENCY = 0.7
-"""That of an event 5 hours ago."""
+_TYPICAL_RECENCY, _OLDEST_RECENCY = 0.7, 0.5
+"""Those of an event 5 hours ago, and 2 days ago. The filter tells older ones apart."""
 _VARIATION_RANGE = (0.02, 3.0)
 """Of a code's std over its mean. A code with a larger one has values of both signs, and no known skew."""
 _LINEAR_FRACTION = 0.1
@@ -60,7 +60,7 @@ class SeriesBasis:
         curves = biases.add(scores[:2, None], alpha=_SLOPE).sigmoid_().sub_(biases.sigmoid())
         others = [
             _LAST_GAIN * (channels[LAST] + channels[EXCESS]),
-            _RECENCY_GAIN * (channels[RECENCY] - _TYPICAL_RECENCY),
+            _RECENCY_GAIN * (channels[RECENCY].clamp(min=_OLDEST_RECENCY) - _TYPICAL_RECENCY),
             _COUNT_GAIN * channels[RECENT_LOG_COUNT],
             _CHANGE_GAIN * ((_CHANGE_SLOPE * (scores[0] - scores[2])).sigmoid_() - 0.5),
         ]
