@@ -19,7 +19,7 @@ from scipy.stats import norm, rankdata
 
 from benchmarks.exposure.held_out_observer import HeldOutObserver
 from benchmarks.exposure.observer import Observer, RoundScores, Scores
-from benchmarks.exposure.probes import COMMON_TASK, NON_MEMBER_COUNT, TASKS, Design, add_probes
+from benchmarks.exposure.probes import COMMON_TASK, NON_MEMBER_COUNT, RARE_TASK, TASKS, Design, add_probes
 from benchmarks.exposure.recording import RoundRecord, record_cycles
 from benchmarks.exposure.validation_observer import ValidationObserver
 from benchmarks.quality.cohort import Cohort, load_cohort
@@ -153,6 +153,9 @@ def measure_seed(seed: int, options: argparse.Namespace) -> list[tuple[str, Site
     cohort = load_cohort(options.cohort, seed=seed)
     sites, design = add_probes(cohort, options.probe_count, seed)
     rounds = record_rounds(cohort, sites, design, options)
+    for test_scores in (cohort.score_model(record.served) for record in rounds if record.has_ended):
+        mean_score = np.mean(list(test_scores.values()))
+        print(f"mean test score {mean_score:.3f}, rare task {test_scores[RARE_TASK]:.3f}")
     scores = list(score_probes(cohort.definition, design, rounds, options))
     if path:
         path.write_bytes(pickle.dumps(scores))

@@ -145,7 +145,9 @@ class HeldOutObserver:
         path_outputs = torch.zeros_like(self._targets)
         if state.path_limit:
             path = torch.from_numpy(create_fold_models(record.base.linear_paths[self._task]).mean(0))
-            inputs = filter_features(gather_features(self._features, rows, self._encoder.device))
+            inputs = filter_features(
+                self._encoder, gather_features(self._features, rows, self._encoder.device)
+            )
             path_outputs = inputs.double() @ path[WEIGHT_INDEXES] + path[BIAS_INDEX]
         scored = ScoredRows(
             head_outputs=head_outputs.double(),

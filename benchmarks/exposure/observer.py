@@ -198,7 +198,7 @@ class Observer:
         task, directive = self._task, record.directives[self._task]
         if "path_gradient" not in directive.extra_fields.get(task, {}):
             return
-        inputs = filter_features(Batch.from_dense(torch.from_numpy(self._features)))
+        inputs = filter_features(self._encoder, Batch.from_dense(torch.from_numpy(self._features)))
         terms = (
             compute_path_terms(
                 directive.path_states[task],

@@ -47,7 +47,7 @@ def test_saved_forms_give_the_same_features(tmp_path, text):
         ("血糖,1,1".encode("gb18030"), "save it as UTF-8"),
         pytest.param(
             b"\n".join(b"%d,," % index for index in range(MAXIMUM_CODE_COUNT + 1)),
-            "more than 4096",
+            "more than 65535",
             id="limit",
         ),
     ],

@@ -1,7 +1,8 @@
 """A task's linear path: a linear function of the filtered features, which is added to its head's output.
 
-A path is a float32 matrix. Each row has `FILTER_COUNT` weights for each code, a bias, and the limit of the
-output's magnitude. Only the first row predicts. `mtfed.learning.linear_path` trains with the others.
+A path is a float32 matrix. Each row has `FILTER_COUNT` weights for each code within `PATH_LIMITS`, a bias,
+and the limit of the output's magnitude. Only the first row predicts.
+`mtfed.learning.linear_path` trains with the others.
 """
 
 from collections.abc import Iterator, Mapping

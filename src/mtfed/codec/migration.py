@@ -18,6 +18,7 @@ from mtfed.codec.heads import split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, FILTER_COUNT, WEIGHT_INDEXES, create_path
 from mtfed.codec.snapshot import create_initial_model
 from mtfed.protocol.base import Buffer, Count, Finite, PositiveCount, Struct
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
@@ -63,7 +64,7 @@ class Migration(Struct, frozen=True, kw_only=True):
     """The mean of each output of the encoder that `head_runs` omits. The biases take over their terms.
     It is unset in format version 1, whose header must encode to its stored bytes."""
     code_runs: tuple[IndexRun, ...] | UnsetType = UNSET
-    """The codes that keep their weights in the linear paths."""
+    """The codes that keep their weights in the linear paths, by their indexes among the paths' codes."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -116,7 +117,7 @@ def migrate_paths(migration: Migration, paths: Mapping[str, Vector]) -> dict[str
     """Return the predicting row of each path, for the new codes. The paths are removed with the heads."""
     migrated_paths = {}
     for task, source in paths.items() if migration.head_runs else ():
-        path = migrated_paths[task] = create_path(1, len(migration.specification.features))
+        path = migrated_paths[task] = create_path(1, count_path_codes(migration.specification.features))
         path[0, BIAS_INDEX:] = source[0, BIAS_INDEX:]
         if migration.code_runs:
             weights = (values[0, WEIGHT_INDEXES].reshape(-1, FILTER_COUNT) for values in (source, path))

@@ -38,7 +38,8 @@ _BOOLEAN_CELLS = {
     **dict.fromkeys(("no", "n", "false", "0", "0.0", "falsch", "faux", "否"), False),
 }
 DEFAULT_CODE_COUNT = 64
-MAXIMUM_CODE_COUNT = 4096
+MAXIMUM_CODE_COUNT = 65_535
+"""The feature cache has 16 bits for the index of a code."""
 
 # A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")

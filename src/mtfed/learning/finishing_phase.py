@@ -23,6 +23,7 @@ from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, star
 from mtfed.learning.state import LearnerState
 from mtfed.learning.training_phase import create_frozen_directive, list_site_outputs
 from mtfed.learning.weights import normalize_weights
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.finishing import FinishingState
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.outputs import get_task_name
@@ -81,7 +82,7 @@ class FinishingPhase:
         for output, finishing in states.items():
             if finishing.is_complete:
                 heads[output], paths[output] = _finish_head(
-                    parent, output, finishing, len(sealed.definition.features)
+                    parent, output, finishing, count_path_codes(sealed.definition.features)
                 )
         heads, paths = join_heads(heads), join_paths(paths)
         state = state.replace_task_fields("finishing", states)

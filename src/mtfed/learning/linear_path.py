@@ -32,8 +32,6 @@ NORM_ROUND, CENTER_ROUND, DIRECTION_ROUND = range(3)
 CENTER_BOUND = 1.3
 """Of a subject's inputs in the `CENTER_ROUND`, relative to their RMS norm."""
 
-MAXIMUM_CODE_COUNT = 1024
-"""With this many, a path adds 148 KB to each update of its task's sites, and to each step."""
 _SCARCE_EVENT_COUNT = 400
 """A task with fewer events has too few validation subjects to show a moderate signal."""
 _SMALL_FEDERATION_EVENT_COUNT = 2000
@@ -56,8 +54,7 @@ _MAXIMUM_VALUE = 1e6
 def needs_path(event_count: float, *, total_event_count: float, code_count: int) -> bool:
     """Return whether a task with `event_count` gains more from a path than it costs."""
     small_count = _SMALL_FEDERATION_EVENT_COUNT + _SMALL_FEDERATION_EVENTS_PER_CODE * code_count
-    is_small = event_count < _SCARCE_EVENT_COUNT or total_event_count < small_count
-    return is_small and code_count <= MAXIMUM_CODE_COUNT
+    return event_count < _SCARCE_EVENT_COUNT or total_event_count < small_count
 
 
 def start_path(cycle_version: int, code_count: int) -> PathState:

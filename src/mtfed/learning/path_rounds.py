@@ -13,6 +13,7 @@ from mtfed.learning.directive import Directive, get_directive
 from mtfed.learning.learner import SealedRound
 from mtfed.learning.linear_path import advance_path, list_path_fields, needs_path, start_path
 from mtfed.learning.state import LearnerState
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.finishing import PathState
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.outputs import get_task_name
@@ -40,7 +41,7 @@ def advance_paths(
 
     A head that trains again loses the path that it was finished with.
     """
-    plan, code_count = sealed.plan, len(sealed.definition.features)
+    plan, code_count = sealed.plan, count_path_codes(sealed.definition.features)
     planned, states, paths = get_directive(plan).path_states, dict[str, PathState](), {}
     parent_paths = split_model(sealed.parent).linear_paths
     for output in outputs:

@@ -36,6 +36,7 @@ from mtfed.learning.weights import (
     compute_task_weights,
     estimate_event_counts,
 )
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.outputs import get_task_name, select_outputs
@@ -60,7 +61,9 @@ class TrainingPhase:
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
-        directive = plan_paths(directive, settings.tasks, code_count=len(context.definition.features))
+        directive = plan_paths(
+            directive, settings.tasks, code_count=count_path_codes(context.definition.features)
+        )
         return replace(
             _request_label_scales(directive, context),
             trains_encoder=True,
@@ -156,7 +159,7 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
     tasks, totals, code_count = (
         context.settings.tasks,
         context.capped_totals,
-        len(context.definition.features),
+        count_path_codes(context.definition.features),
     )
     event_counts = estimate_event_counts(tasks, totals, state.squared_errors)
     effective_counts = {

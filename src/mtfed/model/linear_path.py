@@ -6,12 +6,14 @@ from torch import Tensor
 from mtfed.codec.linear_paths import BIAS_INDEX, LIMIT_INDEX, WEIGHT_INDEXES
 from mtfed.model.encoders.architectures import FIXED_FILTERS, create_filter_matrix
 from mtfed.model.encoders.batches import Batch
+from mtfed.model.encoders.encoder import Encoder
 
 _FILTER_MATRIX = create_filter_matrix(FIXED_FILTERS)
 
 
-def filter_features(batch: Batch) -> Tensor:
-    """Return `[row_count, code_count * FILTER_COUNT]`: the built-in encoders' fixed filters of each code."""
+def filter_features(encoder: Encoder, batch: Batch) -> Tensor:
+    """Return `[row_count, code_count * FILTER_COUNT]`: the fixed filters of a path's codes."""
+    batch = encoder.path_rows.select_codes(batch)
     return batch.scatter_entries(batch.dense_channels @ _FILTER_MATRIX.to(batch.channels.device)).flatten(1)
 
 

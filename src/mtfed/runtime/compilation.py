@@ -18,7 +18,16 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 def compile_kernel(function: Function) -> Function:
     """Compile `function` at its first call. It releases the GIL, and divides by zero as NumPy does."""
-    kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
+    return _compile_function(function, set())
+
+
+def compile_inexact_kernel(function: Function) -> Function:
+    """Like `compile_kernel`, with sums in any order. Its results can differ between CPUs."""
+    return _compile_function(function, {"reassoc", "contract"})
+
+
+def _compile_function(function: Function, fastmath_flags: set[str]) -> Function:
+    kernel: Any = numba.njit(nogil=True, error_model="numpy", fastmath=fastmath_flags or False)(function)
     # Numba raises this if no cache directory is writable, as for a service user of a read-only
     # installation. Each process then compiles the kernel itself.
     with contextlib.suppress(RuntimeError):

@@ -24,10 +24,11 @@ An entry of `SparseRows` has further channels, which only the built-in encoders 
 | 16 | `ln(1 + event count in the newest bin) / 2` |
 """
 
+from mtfed.protocol.code_selection import BIRTH_CODE as BIRTH_CODE
+
 FEATURE_FORMAT_VERSION = 5
 VALUE_LIMIT = 5.0
 EXTENDED_VALUE_LIMIT = 15.0
-BIRTH_CODE = "MEDS_BIRTH"
 AGE_MEAN_YEARS = 50.0
 AGE_STD_YEARS = 20.0
 BIN_EDGE_HOURS = (720, 24, 8)

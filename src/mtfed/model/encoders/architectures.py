@@ -3,18 +3,23 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from itertools import compress
 
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.gated_block import GatedBlock, compile_block_kernel, has_kernel
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
 from mtfed.model.encoders.series_basis import BASIS_SIZE, SeriesBasis, has_quantity
+from mtfed.model.encoders.sparse_product import compile_product_kernels
+from mtfed.model.encoders.tail_layer import TAIL_RANK, compute_tail_values, count_tail_rows
 from mtfed.model.encoders.trained_tensors import RowAdapter
+from mtfed.protocol.code_selection import EARLIER_PRIMARY_LIMITS, PRIMARY_LIMITS, mark_first_codes
 from mtfed.protocol.definition import FeatureSpec, TensorSpec
 
 EMBEDDING_SIZE = OUTPUT_SIZE
@@ -30,6 +35,7 @@ _BRANCH_HIDDEN_WIDTH = 4864
 _BRANCH_BLOCK_COUNT = 8
 _GATE_BIAS_BOUND = 2.0
 _FILTER_STEP_SCALE = 0.05
+_TAIL_STEP_SCALE = 0.02
 _PROJECTION_RATE_FACTOR = 0.4
 _BRANCH_RATE_FACTOR = 0.01
 
@@ -96,7 +102,8 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     The filter reduces a code's channels (summaries, and ordered time bins with their masks) to six
     values. It is a fixed linear map plus a learned linear map and a small learned MLP, which can
     treat a missing bin differently from an average value. It maps a code without events to zeros.
-    With `has_basis`, a code that has a quantity adds the values of `SeriesBasis`.
+    With `has_basis`, a code that has a quantity adds the values of `SeriesBasis`. The codes beyond the
+    primary ones pass through `mtfed.model.encoders.tail_layer` instead.
     """
 
     preserves_parameters = can_freeze_codes = True
@@ -113,9 +120,14 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         has_basis: bool = False,
     ) -> None:
         super().__init__()
-        has_curves = [has_basis and has_quantity(feature) for feature in features]
-        self.code_rows = CodeRows([len(filters) + BASIS_SIZE * value for value in has_curves])
-        self._basis = SeriesBasis(features) if any(has_curves) else None
+        is_primary = mark_first_codes(features, PRIMARY_LIMITS if has_basis else EARLIER_PRIMARY_LIMITS)
+        has_curves = torch.tensor([has_basis and has_quantity(feature) for feature in features])
+        row_counts = (len(filters) + BASIS_SIZE * has_curves) * torch.tensor(is_primary)
+        tail_counts = torch.tensor([count_tail_rows(feature) for feature in features]) * (row_counts == 0)
+        self.code_rows, self.tail_rows = CodeRows(row_counts.tolist()), CodeRows(tail_counts.tolist())
+        self._basis = (
+            SeriesBasis(list(compress(features, is_primary))) if row_counts.max() > len(filters) else None
+        )
         self.specs: dict[str, TensorSpec] = {}
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""
@@ -129,28 +141,41 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         self.filter_projection = add_filter(
             "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
         )
-        gain = math.sqrt(max(self.code_rows.primary_count / active_code_count, 1))
+        gain = math.sqrt(max(self.code_rows.code_count / active_code_count, 1))
         self.input_weight = self._add_matrix("input_weight", self.code_rows.row_count, width, gain=gain)
         if self._basis:
-            rows = torch.tensor(has_curves).repeat_interleave(self.code_rows.row_counts).nonzero()[:, 0]
+            rows = has_curves.repeat_interleave(self.code_rows.row_counts).nonzero()[:, 0]
             self.quantity_rows = {"input_weight": rows}
         self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
+        if self.tail_rows.row_count:
+            shape = self.tail_rows.row_count, TAIL_RANK
+            self.tail_weight = self._add_tensor(
+                TAIL_TENSOR, shape, step_scale=_TAIL_STEP_SCALE, is_quantized=True
+            )
+            self.tail_projection = self._add_matrix("tail_projection", TAIL_RANK, width)
+
+    def compile_kernels(self, device: torch.device) -> None:
+        compile_product_kernels()
 
     def _embed_codes(self, batch: Batch) -> Tensor:
-        primary = self.code_rows.select_primary(batch)
-        values = self.filter_entries(primary)
-        if self.training and self.dropout_rate:
-            values = values * torch.rand_like(values).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
-        bias: Tensor = self.input_bias
-        if primary.is_frozen is not None:
-            frozen = values.detach() * primary.is_frozen[:, None]
-            frozen_inputs = self.code_rows.scatter_values(primary, frozen)
-            values, bias = values - frozen, torch.addmm(bias, frozen_inputs, self.input_weight.detach())
-        return torch.addmm(bias, self.code_rows.scatter_values(primary, values), self.input_weight)
+        primary = self.code_rows.select_codes(batch)
+        values = self._drop_values(self.filter_entries(primary))
+        hidden: Tensor = self.code_rows.multiply_weights(primary, values, self.input_weight) + self.input_bias
+        if not self.tail_rows.row_count:
+            return hidden
+        tail = self.tail_rows.select_codes(batch)
+        values = self._drop_values(compute_tail_values(tail.channels))
+        sums = self.tail_rows.multiply_weights(tail, values, self.tail_weight)
+        return torch.addmm(hidden, sums, self.tail_projection)
+
+    def _drop_values(self, values: Tensor) -> Tensor:
+        if not (self.training and self.dropout_rate):
+            return values
+        return values * torch.rand_like(values).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
 
     def compute_layer_inputs(self, batch: Batch) -> Tensor:
         """Return what multiplies `input_weight`, without dropout."""
-        primary = self.code_rows.select_primary(batch)
+        primary = self.code_rows.select_codes(batch)
         return self.code_rows.scatter_values(primary, self.filter_entries(primary))
 
     def filter_entries(self, primary: Batch) -> Tensor:
@@ -257,6 +282,7 @@ class WideEncoder(BuiltinEncoder):
         )
 
     def compile_kernels(self, device: torch.device) -> None:
+        super().compile_kernels(device)
         if has_kernel(device):
             compile_block_kernel()
 

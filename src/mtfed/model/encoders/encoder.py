@@ -14,6 +14,7 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Vector
 from mtfed.codec.buffers import allocate_vector
+from mtfed.codec.linear_paths import FILTER_COUNT
 from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.encoders.architectures import (
     BUILTIN_FACTORIES,
@@ -22,11 +23,13 @@ from mtfed.model.encoders.architectures import (
     EncoderControls,
 )
 from mtfed.model.encoders.batches import Batch
+from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.device import cast_operands, select_device
 from mtfed.model.encoders.linear_layers import replace_linear_passes
 from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.encoders.trained_tensors import HashedMatrix, RowAdapter, TrainedTensor
 from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.code_selection import PATH_LIMITS, mark_first_codes
 from mtfed.protocol.definition import (
     BUILTIN_ENCODERS,
     DEFINITION_VERSION,
@@ -62,6 +65,8 @@ class Encoder:
         definition_version: int = DEFINITION_VERSION,
     ) -> None:
         self.device, self.batch_size = _CPU, _BATCH_SIZE
+        self.path_rows = CodeRows([FILTER_COUNT * value for value in mark_first_codes(features, PATH_LIMITS)])
+        """The inputs of the linear paths that go with this encoder's schema."""
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
         self.trained_tensors: list[TrainedTensor] = []
         """One for each tensor of the layout, within `bind_subspace`."""

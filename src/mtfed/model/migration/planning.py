@@ -27,9 +27,9 @@ from mtfed.model.evaluation import limit_threads
 from mtfed.model.migration.tensor_mappings import (
     EMBEDDING,
     CodePairs,
-    merge_runs,
     pair_codes,
     pair_input_rows,
+    pair_path_codes,
 )
 from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
@@ -103,7 +103,7 @@ def plan_migration(
         seed=target.seed,
         head_runs=head_runs,
         removed_outputs=removed_outputs,
-        code_runs=merge_runs(sorted(codes.target_indexes.items())),
+        code_runs=pair_path_codes(source.features, target.features, codes),
     )
     return PlannedMigration(
         migration=migration,

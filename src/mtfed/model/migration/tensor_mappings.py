@@ -1,19 +1,23 @@
 """How the entries of an encoder's tensors correspond under two feature schemas."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import msgspec
 import numpy as np
 
 from mtfed.codec.migration import AxisRuns, IndexRun
+from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, BuiltinEncoder
+from mtfed.model.encoders.code_rows import RowRanges
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.base import Count, Struct
+from mtfed.protocol.code_selection import PATH_LIMITS, mark_first_codes
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.masking import INPUT_TENSOR
 
 EMBEDDING = "<output>"
 """The name of the encoder's output, which is mapped like a tensor so that the heads can follow it."""
@@ -34,8 +38,8 @@ class CodePairs:
     target_count: int
     target_indexes: dict[int, int]
     """The new index of each code that both schemas have, by its old index."""
-    input_rows: tuple[IndexRun, ...] | None = None
-    """Between two built-in encoders, whose codes differ in their rows: the runs of the input layer's."""
+    row_runs: dict[str, tuple[IndexRun, ...]] = field(default_factory=dict)
+    """Between two built-in encoders, whose codes differ in their rows: the runs of those, by tensor."""
 
 
 def pair_codes(source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]) -> CodePairs:
@@ -51,12 +55,23 @@ def pair_codes(source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]) -> 
 
 
 def pair_input_rows(source: Definition, target: Encoder, codes: CodePairs) -> CodePairs:
-    """Return `codes` with their `input_rows`, if both encoders are built in."""
+    """Return `codes` with their `row_runs`, if both encoders are built in."""
     if source.encoder not in BUILTIN_ENCODERS or not isinstance(target.module, BuiltinEncoder):
         return codes
-    source_rows = BUILTIN_FACTORIES[source.encoder, source.format_version](source.features).code_rows
-    pairs = source_rows.pair_rows(target.module.code_rows, codes.target_indexes)
-    return replace(codes, input_rows=merge_runs(pairs))
+    module = BUILTIN_FACTORIES[source.encoder, source.format_version](source.features)
+    pairs = {
+        INPUT_TENSOR: module.code_rows.pair_rows(target.module.code_rows, codes.target_indexes),
+        TAIL_TENSOR: module.tail_rows.pair_rows(target.module.tail_rows, codes.target_indexes),
+    }
+    return replace(codes, row_runs={name: merge_runs(rows) for name, rows in pairs.items()})
+
+
+def pair_path_codes(
+    source: Sequence[FeatureSpec], target: Sequence[FeatureSpec], codes: CodePairs
+) -> tuple[IndexRun, ...]:
+    """Return `Migration.code_runs`."""
+    source_rows, target_rows = (RowRanges(mark_first_codes(specs, PATH_LIMITS)) for specs in (source, target))
+    return merge_runs(source_rows.pair_rows(target_rows, codes.target_indexes))
 
 
 class CodeAxes:
@@ -64,7 +79,8 @@ class CodeAxes:
 
     def __init__(self, definition: Definition, encoder: Encoder) -> None:
         self.shapes = _list_shapes(encoder)
-        larger_shapes = _list_larger_shapes(definition) or self.shapes
+        is_builtin = definition.encoder in BUILTIN_ENCODERS  # It has `CodePairs.row_runs` instead.
+        larger_shapes = self.shapes if is_builtin else _list_larger_shapes(definition) or self.shapes
         self.has_tensors_per_code = larger_shapes.keys() != self.shapes.keys()
         """Whether a code adds tensors, as in a `ModuleList`. A migration cannot move one to another name."""
         self.sizes_per_code = _measure_sizes_per_code(self.shapes, larger_shapes)
@@ -100,8 +116,8 @@ class CodeAxes:
             return None
         axes = zip(source_shape, shape, self.sizes_per_code.get(key, [0] * len(shape)), strict=True)
         runs = tuple(_map_axis(codes, order, *sizes) for sizes in axes)
-        if key == "input_weight" and codes.input_rows is not None:
-            runs = (codes.input_rows, *runs[1:])
+        if key in codes.row_runs:
+            runs = (codes.row_runs[key], *runs[1:])
         return runs if all(runs) else None
 
 

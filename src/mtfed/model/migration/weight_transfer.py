@@ -62,7 +62,8 @@ class WeightTransfer:
         self.choices: dict[str, TensorChoice] = {}
         for key in (EMBEDDING, *self._targets):
             runs = axes.map_tensor(key, sources[key].shape, codes) if key in sources else None
-            is_zeroed = key in encoder.parameters and key in axes.sizes_per_code and runs is not None
+            has_codes = key in axes.sizes_per_code or key in codes.row_runs
+            is_zeroed = key in encoder.parameters and has_codes and runs is not None
             self._set_choice(key, TensorChoice(runs, 0.0 if is_zeroed else 1.0))
 
     def minimize_error(self, reference: ReferenceBatch) -> float:

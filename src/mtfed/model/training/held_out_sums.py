@@ -36,7 +36,7 @@ def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
     sums = {
         (name, field): BoundedSum.create_empty(name, field, length, get_path_bounds(state)[field])
         for name, state in states.items()
-        for field, length in list_path_fields(state, context.dataset.training.features.shape[1]).items()
+        for field, length in list_path_fields(state, context.encoder.path_rows.code_count).items()
     }
     if states and not context.has_budget:
         dataset = context.dataset.training
@@ -44,7 +44,8 @@ def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
         paths = {name: torch.tensor(context.inputs.base.linear_paths.get(name, ())) for name in states}
         folds = _assign_folds(context, dataset, rows)
         for block in iterate_blocks(context, rows, HEAD_ROWS_PER_SUBJECT // 2):
-            inputs = filter_features(gather_features(dataset.features, rows.rows[block], torch.device("cpu")))
+            batch = gather_features(dataset.features, rows.rows[block], torch.device("cpu"))
+            inputs = filter_features(context.encoder, batch)
             for name, state in states.items():
                 is_drawn, targets, weights = _select_task(context, rows, name, block)
                 terms = compute_path_terms(
@@ -168,7 +169,7 @@ def _score_rows(
     with encoder.bind_parameters(torch.tensor(base.encoder, device=encoder.device)):
         for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT // 2):
             features = gather_features(dataset.features, rows.rows[block], encoder.device)
-            inputs = filter_features(features).cpu() if models else torch.empty(0)
+            inputs = filter_features(encoder, features).cpu() if models else torch.empty(0)
             for index, model in models.items():
                 fold_outputs[block, index] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
             head_outputs[block] = (

@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
 from mtfed.codec import Vector
+from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
@@ -71,6 +72,7 @@ class LocalOptimizer:
         damping = max(_WHITENING_DAMPING, _SAMPLING_DAMPING / subject_count)
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(sample_features)
+        self._names = list(encoder.parameters)
         self._step_scales = encoder.get_step_scales(subspace)
         self._tensors = [
             _TensorOptimizer(
@@ -107,7 +109,9 @@ class LocalOptimizer:
         Return that RMS.
         """
         noises = [
-            tensor.draw_noise(derive_key(key, str(index))) for index, tensor in enumerate(self._tensors)
+            # Untrained rows of the tail would show which codes the site lacks.
+            tensor.draw_noise(derive_key(key, str(index)), keeps_zeros=self._names[index] != TAIL_TENSOR)
+            for index, tensor in enumerate(self._tensors)
         ]
         energy = sum(
             float(noise.double().square().sum()) / scale**2
@@ -164,11 +168,11 @@ class _TensorOptimizer:
             self.coefficients += step
             self._tensor.add_step(step)
 
-    def draw_noise(self, key: bytes) -> Tensor:
+    def draw_noise(self, key: bytes, *, keeps_zeros: bool) -> Tensor:
         noise = self._tensor.take_gradient()
         self._preconditioner.scale_inputs(noise)
         self._preconditioner.whiten_inputs(noise)
-        _randomize_longest_axis(noise, self.coefficients, key)
+        _randomize_longest_axis(noise, self.coefficients if keeps_zeros else torch.ones_like(noise), key)
         self._preconditioner.whiten_inputs(noise)
         self._preconditioner.scale_inputs(noise)
         return self._rate * noise

@@ -277,7 +277,7 @@ class RowSampler:
         rows, numbers = self.index.list_rows(subjects[positions])
         row_weights = self._weigh_rows(shares, rows) @ np.array(list(shares.values()))
         order = np.flatnonzero(row_weights)
-        order = order[np.lexsort((generator.random(len(order)), numbers[order]))]
+        order = order[(numbers[order] + generator.random(len(order)) / 2).argsort()]
         first, stop = (numbers[order].searchsorted(subject_numbers + offset) for offset in (0, 1))
         boundaries = row_weights[order].cumsum()
         draws: Rows = rows[

@@ -96,9 +96,7 @@ def _create_cohort(
         if code_count is not None:
             raise ConfigurationError(f"code_count is {code_count}, but variant {variant!r} has fixed codes")
         return SyntheticCohort(variant, seed, site_count, subject_count)
-    code_count = (
-        min(large_cohort.DEFAULT_CODE_COUNT, MAXIMUM_CODE_COUNT) if code_count is None else code_count
-    )
+    code_count = large_cohort.DEFAULT_CODE_COUNT if code_count is None else code_count
     if not (minimum := large_cohort.MINIMUM_CODE_COUNT) <= code_count <= MAXIMUM_CODE_COUNT:
         raise ConfigurationError(
             f"code_count is {code_count}; it must be from {minimum} to {MAXIMUM_CODE_COUNT}"

@@ -1,0 +1,71 @@
+# 50,000 codes, and a round at a large site
+
+## Problem
+
+A batch had 14 channels for every code (717 MB at 50,000 codes), and every code had six rows of the input layer, all
+of which were sent: 19 MB for each update of "small" (calculated). A round also sorted and hashed all of a site's rows
+several times, and an hourly task has 47 rows for each stay.
+
+All times are CPU time on one core of a fully loaded machine with hyperthreads, measured once. The cohort has 600,000
+stays at 32 sites, 50,000 Zipf codes of which 256 have values, and 19% of the logit's variance in the codes beyond the
+512th. A row has 69 codes. The largest site has 220,000 stays and 9.5 million rows.
+
+## Which coefficients the tail gets
+
+Each design has 8,192 rows of coefficients in a round.
+
+| Design | Idea |
+|---|---|
+| Cut | Only the first 8,192 codes have weights |
+| Table | The first 4,096 have their own, and the others share 4,096 rows, with fixed signs |
+| Stripes | The first 4,096 are always sent, and each round sends one stripe of 4,096 of the others |
+| Sketch | Every code has its own weights. Each round hashes them into 8,192 buckets, with new signs |
+
+They were screened in a model in which the codes are independent: 22 rounds of preconditioned gradient steps, with each
+design's best rate and damping. A cell is the explained fraction of the variance of the codes beyond the 256th.
+
+| Subjects, and those drawn in a round | Rare codes' effects | All sent | Cut | Table | Stripes | **Sketch** | Sketch beyond 4,096 |
+|---|---|---|---|---|---|---|---|
+| 500,000; a tenth | Equal | .39 | .37 | .31 | .35 | .33 | .35 |
+| 500,000; all | Equal | .44 | .42 | .37 | .40 | .43 | .43 |
+| 5 million; 6% | Equal | .69 | .61 | .55 | .57 | .58 | .59 |
+| 5 million; all | Equal | .77 | .65 | .59 | .77 | .72 | .73 |
+| 500,000; a tenth | Larger | .14 | .11 | .10 | .09 | .11 | .11 |
+| 500,000; all | Larger | .19 | .15 | .12 | .13 | .18 | .18 |
+| 5 million; 6% | Larger | .54 | .31 | .27 | .31 | .33 | .33 |
+| 5 million; all | Larger | .68 | .35 | .30 | .67 | .58 | .56 |
+
+- **The table, the first guess, is the worst**, and below a plain cut: its collisions never average out. It would also give a
+  code that a migration adds the weights of others.
+- Stripes win only if every round reads all of a very large data set. They need a new format, and a stripe is idle in most rounds.
+- The sketch is the subspace that "40m" already uses, so it needs no format. Keeping the first codes out of it gains nothing,
+  because a sorted schema puts them into different buckets anyway.
+- **The rows that a round draws matter more than the design.** With few, a cut is as good.
+
+## The code
+
+A tail row has 8 weights, and one matrix maps their sum to the input layer. The tail starts at zero, so a code that no
+site trains has no effect. The coordinator's optimizer state has the size of the coefficients (2.5 MB at 12,000 and at
+24,000 codes). A linear path reads at most 352 codes, where it had up to 1,024 and then none.
+
+The primary codes follow from the schema's order alone. Storing the choice would preserve the predictions in every
+migration, but features.csv would no longer determine the layout of an export's weights.
+
+## Time
+
+| Part of a scored row, in µs | Measured | Bound at 100 GFLOP/s (calculated) |
+|---|---|---|
+| Channels from the events | 8.9 | About 3: 200 logarithms |
+| Selecting the primary and the tail's entries | 3.8 | Under 1 |
+| The filter and the basis | 7.8 | About 1.5 |
+| The input layer, 525 rows | 5.2 | 0.7, or 2.7 from the L2 cache at 50 GB/s |
+| The tail | 2.5 | Under 0.5 |
+| The gated block | 2.9 | 1.8 |
+
+That is 30,000 rows a second on one core, a quarter of the bound. The rest is in about 60 PyTorch operations on narrow
+matrices. One kernel from the events to the input layer would remove most of it, but would repeat the filter and the basis.
+
+| Change | Gain by itself |
+|---|---|
+| Sparse batches | The dense ones cannot run at 50,000 codes. At 4,096, a prototype scored 55,400 rows a second in place of 11,300 |
+| A sparse product in place of a dense one on the 2,496 primary rows | 6.9 to 5.2 µs for a scored row. 40 local steps take 1.6 s in place of 2.1, also because frozen codes needed a second product |

@@ -1,0 +1,39 @@
+"""Which of a schema's codes have dense weights. Their number is limited, and so is the size of a round."""
+
+from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
+
+from mtfed.protocol.definition import FeatureSpec
+
+BIRTH_CODE = "MEDS_BIRTH"
+
+
+class CodeLimits(NamedTuple):
+    with_value: int
+    without_value: int
+
+
+PRIMARY_LIMITS = CodeLimits(with_value=64, without_value=224)
+"""Of a built-in encoder's input layer, from definition version 4 on. Its tail layer reads the other codes."""
+EARLIER_PRIMARY_LIMITS = CodeLimits(with_value=4096, without_value=4096)
+"""Of the earlier definition versions, whose stored schemas have no more codes."""
+PATH_LIMITS = CodeLimits(with_value=128, without_value=224)
+"""Of a linear path, which then adds at most 51 kB to each update of its task's sites, and to each step."""
+
+
+def mark_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> list[bool]:
+    """Select the age, and the first codes of each kind. Appending a code changes no other code's result."""
+    indexes = _select_first_codes(features, limits)
+    return [index in indexes for index in range(len(features))]
+
+
+def count_path_codes(features: Sequence[FeatureSpec]) -> int:
+    return len(_select_first_codes(features, PATH_LIMITS))
+
+
+def _select_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> set[int]:
+    with_value = (index for index, feature in enumerate(features) if feature.mean is not None)
+    without_value = (index for index, feature in enumerate(features) if feature.mean is None)
+    ages = [index for index, feature in enumerate(features) if feature.code == BIRTH_CODE]
+    return {*islice(with_value, limits.with_value), *islice(without_value, limits.without_value), *ages}
