@@ -27,6 +27,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [learner-interface](learner-interface.md) | The learner behind an interface |
 | | [task-types-and-one-trainer](task-types-and-one-trainer.md) | One trainer, task types without PyTorch, and heads with several outputs |
 | | [challenger-cycles](challenger-cycles.md) | Later cycles as challengers |
+| | [early-promotion](early-promotion.md) | Serving a challenger that is clearly ahead |
 | | [budget-fits-the-cycle](budget-fits-the-cycle.md) | Spreading a privacy budget over a cycle |
 | | [several-outputs](several-outputs.md) | Multiclass, ordinal and time-to-event tasks |
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
@@ -63,6 +64,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [additive-code](additive-code.md) | Updates that add as integers, in a hashed subspace |
 | | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
 | | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
+| | [fast-round](fast-round.md) | Halving the round at continuous pace |
 | | [flower-and-flare](flower-and-flare.md) | The method and all runs of the comparison |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
@@ -72,6 +74,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [dashboard](dashboard.md) | A quick dashboard over a year of versions |
 | | [coordinator-structure](coordinator-structure.md) | The coordinator's packages and dependencies |
 | | [liveness](liveness.md) | Whom a round waits for |
+| | [early-sealing](early-sealing.md) | Not waiting for silent and slow sites at continuous pace |
+| | [idling](idling.md) | No rounds while nothing changes |
 | | [wire-evolution](wire-evolution.md) | Mixed releases on the wire |
 | | [credential-rotation](credential-rotation.md) | Rotating the authority, the signing key and the token |
 | | [etcd-failures-and-copies](etcd-failures-and-copies.md) | Unknown etcd failures, and copied replicas |

@@ -29,7 +29,9 @@ class Federation:
         self.rates = {site: 1000 if int(site) >= first_slow_link else 100_000 for site in site_tasks}
         self.callers = {site: Caller(site_id=site, known_version=None, instance_id=1) for site in site_tasks}
 
-    def run_round(self, seconds=None, *, silent=(), crashed=(), late=(), disturbed_until=-math.inf):
+    def run_round(
+        self, seconds=None, *, silent=(), crashed=(), crash_tick=0, late=(), disturbed_until=-math.inf
+    ):
         """Return the round's length and its missing sites. A site needs 1 s, unless it is in `seconds`."""
         self.plan = plan = replace(self.plan, round_number=self.plan.round_number + 1)
         opened_at, receipts = ROUND_INTERVAL * plan.round_number, {}
@@ -42,9 +44,9 @@ class Federation:
             for site_id, duration in list(working.items()):
                 if tick > 0 or site_id not in late:
                     self._advance_site(site_id, tick, context)
-                if tick == 0 and site_id in crashed:
+                if tick == crash_tick and site_id in crashed:
                     self.table.start_timeout(site_id, 1, now, is_disconnected=True)
-                if tick == 0 and site_id in (*silent, *crashed):
+                if tick == crash_tick and site_id in (*silent, *crashed):
                     del working[site_id]
                 elif age >= duration:
                     receipts |= create_receipts(plan, [site_id])
@@ -81,6 +83,8 @@ def test_another_silent_site_in_each_round_costs_under_3_seconds_and_no_later_ro
 
 def test_a_crashed_site_costs_under_2_seconds_on_any_link():
     assert start_federation(first_slow_link=40).run_round(crashed={"50"}) == (1.8, {"50"})
+    federation = start_federation(first_slow_link=40)
+    assert federation.run_round({"50": 5}, crashed={"50"}, crash_tick=15) == (2.5, {"50"})
 
 
 def test_at_the_fixed_pace_a_silent_site_is_awaited_until_its_timeout():

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.directive import get_state
+from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.state import read_state
@@ -201,13 +201,18 @@ def test_a_migration_after_an_upgrade_does_not_prevent_the_restart_of_a_diverged
     assert get_state(federation.open_round()).cycle.is_restart
 
 
-@pytest.mark.parametrize(("version", "expected_rate"), [(1, 1.0), (12, 0.25)])
-def test_a_migration_keeps_the_rate_of_the_cycle_that_it_interrupts(tmp_path, version, expected_rate):
+@pytest.mark.parametrize("version", [1, 4, 12])
+def test_a_migration_keeps_the_rate_of_the_first_cycle_or_starts_a_challenger_late_in_it(tmp_path, version):
     federation = create_sites(tmp_path, 2, 1000)
     for _ in range(version):
         federation.run_round()
+    rate = get_directive(federation.open_round()).rate
     federation.manifest, federation.model = create_migrated_version(federation, tmp_path)
-    assert get_state(federation.open_round()).cycle.peak_rate == pytest.approx(expected_rate, abs=0.01)
+    directive = get_directive(federation.open_round())
+    if version < 12:
+        assert directive.state.incumbent is None and directive.rate == pytest.approx(rate, rel=0.01)
+    else:
+        assert directive.cycle.is_restart and directive.state.incumbent.outdated_tasks == tuple(TASKS)
 
 
 @pytest.mark.parametrize("stale_round_count", [4, 20])

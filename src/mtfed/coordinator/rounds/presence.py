@@ -20,6 +20,8 @@ OVERDUE_SECONDS = 1.75
 REPEATED_MISS_COUNT = 2
 """The status names a site that has this many misses since its last update."""
 
+_RECONNECTION_SECONDS = 1.0
+"""The same after a closed connection, which a working site notices at once."""
 _FAILOVER_SECONDS = 8.0
 """A site leaves a replica that has not answered its request for 7 s."""
 _STARTUP_SECONDS = 5.0
@@ -54,10 +56,14 @@ def is_lost(process: ProcessRecord, context: RoundContext) -> bool:
 
 def is_overdue(process: ProcessRecord, context: RoundContext, *, transfer_seconds: float) -> bool:
     """Whether its next request is late although every replica responds. A transfer can hold that back."""
-    due_at = process.timeout_started_at if process.is_disconnected else process.due_at + transfer_seconds
+    due_at, tolerated_seconds = process.due_at + transfer_seconds, OVERDUE_SECONDS
+    if process.is_disconnected:
+        due_at = process.timeout_started_at
+        if process.phase is not Phase.IDLE:  # Otherwise its first heartbeat may not be due yet.
+            tolerated_seconds = _RECONNECTION_SECONDS
     return (
         _has_regular_requests(process)
-        and context.now >= max(due_at, process.transfer_ends_at, context.disturbed_at) + OVERDUE_SECONDS
+        and context.now >= max(due_at, process.transfer_ends_at, context.disturbed_at) + tolerated_seconds
         and not context.may_hide_sites
     )
 

@@ -1,0 +1,47 @@
+# Halving the round at continuous pace
+
+## Problem
+
+With 240 real "40m" sites, 60% of them at 1 Mbps, a round of release 0.4.3 took 14.5 s, and the slowest site trained for 7 to 9 s. The goal is 5.5 s. [early-sealing](early-sealing.md) has the waits for absent sites.
+
+## The kernel
+
+The wide block's kernel was tuned on Zen 5. On Intel's Emerald Rapids, whose bfloat16 dot product is no faster than float32, it reached 60 GFLOP/s in place of 290. Its operands already had the layout of AMX tiles, so only the products changed.
+The second product's weights are now transposed once per group of units, and `tanh` uses a 14-bit reciprocal.
+
+| Milliseconds of CPU, forward + backward | 32 rows | 96 | 256 |
+|---|---|---|---|
+| AVX-512 BF16 | 46 + 74 | 119 + 234 | 317 + 592 |
+| AMX | 27 + 36 | 45 + 64 | 90 + 141 |
+| Without any product | 19 + 21 | 21 + 24 | 30 + 36 |
+
+Reading the weights takes 17 ms. The products alone run at about 340 GFLOP/s, where oneDNN reaches 280 to 450 on the same core. The error against float32 stays at 0.4%.
+Not built: a bfloat16 copy of the weights, which would save 0.2 s per round (calculated) for 80 MB per site. The changed kernel has not run on Zen 5.
+
+| CPU seconds of a whole round without a row budget | Pending change | Validation | Heads' embeddings | Local steps | Hash | Total |
+|---|---|---|---|---|---|---|
+| The median site: 249 rows | 0.05 | 0.04 | 0.10 | 0.97 | 0.05 | 1.2 |
+| The largest: 5,610 rows | 0.05 | 0.34 | 1.68 | 2.91 | 0.05 | 5.2 |
+
+Applying a step takes 1 ms and hashing 50 ms, so neither was moved. An update on an unverified model would be a wrong answer. Writing the 160 MB to disk did share the core with the training, and now waits until the update is stored.
+
+## Fewer coefficients and rows
+
+A fast link's site used all of the 8 s that the plan allowed, which was the rest of the 7 to 9 s. The target time is now 1.3 s plus the transfers at 1 Mbps. A site also times 256 rows before its first round, which used to have no limit.
+
+A step is divided by its gradient's RMS, so a smaller batch moves less. The earlier finding that batches of 64 cost a round came from that: the largest sites lost half of their weight. The site now scales its delta by the root of the ratio.
+
+RESULTS
+
+## Overlap
+
+The local steps come first. Their masked delta is the start of the update's bytes, and leaves as a **prefix** while the heads' embeddings and the validation are computed. The replica keeps it in memory, and the update's digest verifies it, so nothing about receipts or durability changed.
+Without the seeds, which are in the envelopes, a prefix is random. If the finished update does not start with it, as after a repair of a faulty result, the site draws new masks.
+
+It hides up to the upload's 1.1 s at a large site on a slow link (calculated), which is what lets the target time be 1.3 s with about the same rows as 1.8 s without it. Small sites, fast links, gateways and unmasked rounds do not use it.
+
+## The sum's width
+
+Each site's rounding adds its own error. At 8 bits the sum's energy over the error's was about 12 with 240 sites, 2 to 5 with 1,000, and 0.5 to 2.6 with 5,000. The width is now 9 bits above 500 members and 10 above 2,000.
+Such a residue fills the high bits of 16, and so do its masks. Sums, shares, checksums and range proofs then need no change, and only the update's bytes are packed. A key holder's answer still has 16 bits.
+Reducing modulo 512 in the low bits was the first idea, but a range proof opens sums of the masked values modulo 65,536. No federation of 1,000 real sites has run with it.
