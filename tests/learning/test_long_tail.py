@@ -9,9 +9,11 @@ from mtfed import codec
 from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
 from mtfed.codec.subspace import TAIL_BUCKET_COUNT, TAIL_TENSOR, reduce_layout
 from mtfed.data.dataset import Dataset, SiteDataset
+from mtfed.data.derivation import combine_summaries
 from mtfed.data.features import ENTRY_CHANNEL_COUNT, LAST, LOG_COUNT, MEAN, RECENCY
 from mtfed.data.features.sparse_rows import SparseRows
 from mtfed.data.schema import write_features
+from mtfed.data.summary import CodeSummary, SiteSummary
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
@@ -174,3 +176,17 @@ def test_appended_and_reordered_late_codes_preserve_the_predictions(tmp_path, fo
         atol=1e-3,
     )
     assert TAIL_TENSOR in [spec.name for spec in migrated.specification.layout.tensors]
+
+
+def test_a_derived_schema_starts_with_the_most_common_codes_if_it_has_a_tail():
+    def derive_codes(code_count):
+        codes = {
+            f"C{index:03}": CodeSummary(subject_count=100 + index, values=None) for index in range(code_count)
+        }
+        features = combine_summaries(
+            {"site": SiteSummary(subject_count=1000, codes=codes)}, code_count=1000, report_warning=print
+        )
+        return [feature.code for feature in features]
+
+    assert derive_codes(200) == sorted(derive_codes(200))
+    assert derive_codes(300) == sorted(derive_codes(300), reverse=True)

@@ -32,6 +32,7 @@ from mtfed.data.summary import (
     find_common_unit,
 )
 from mtfed.data.vocabulary import get_family_prefix, select_spellings
+from mtfed.protocol.code_selection import PRIMARY_LIMITS, mark_first_codes
 from mtfed.protocol.definition import FeatureKind, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, DataError
 
@@ -65,7 +66,7 @@ def derive_features(
         code: (*estimate_scaling(table["numeric_value"].to_numpy()), find_common_unit(table))
         for code, table in statistics.iterate_values(codes)
     }
-    return tuple(
+    features = tuple(
         _create_feature(
             code,
             scalings.get(code),
@@ -73,8 +74,11 @@ def derive_features(
             statistics.propose_static(code),
             statistics.propose_dated(code),
         )
-        for code in sorted(codes)
+        for code in codes
     )
+    if all(mark_first_codes(features, PRIMARY_LIMITS)):  # Otherwise the most common codes must be the first.
+        return tuple(sorted(features, key=lambda feature: feature.code))
+    return features
 
 
 def combine_summaries(
@@ -113,7 +117,7 @@ def combine_summaries(
             f"no site has {format_codes(rare_codes)} in the {MINIMUM_VALUE_SUBJECT_COUNT} subjects that a "
             "mean needs; give each measurement among them a mean and std, or its values are ignored"
         )
-    return tuple(
+    features = tuple(
         _create_feature(
             code,
             _pool_values(code, values[code], report_warning) if code in values else None,
@@ -121,8 +125,11 @@ def combine_summaries(
             flags.pop() if len(flags := {entry.is_static for entry in entries[code]}) == 1 else None,
             _pool_dated_flags([entry.is_dated for entry in entries[code]]),
         )
-        for code in sorted(codes)
+        for code in codes
     )
+    if all(mark_first_codes(features, PRIMARY_LIMITS)):  # Otherwise the most common codes must be the first.
+        return tuple(sorted(features, key=lambda feature: feature.code))
+    return features
 
 
 def _pool_dated_flags(flags: Sequence[bool | None]) -> bool | None:
