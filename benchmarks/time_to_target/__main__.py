@@ -1,4 +1,4 @@
-"""`python -m benchmarks.time_to_target run | launch | compare | report`."""
+"""`python -m benchmarks.time_to_target run | launch | compare | rounds | report`."""
 
 import asyncio
 import shutil
@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from benchmarks.time_to_target.launch import Checkout, compare_checkouts, run_machines
@@ -15,7 +16,9 @@ from benchmarks.time_to_target.records import TARGET_FILE_NAME, read_records
 from benchmarks.time_to_target.timing import Timing
 from mtfed.admin.addresses import parse_addresses
 from mtfed.cli.load import print_load_report
+from mtfed.cli.output import print_table
 from mtfed.protocol.configuration import read_toml
+from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.load_generator.records import LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
@@ -122,6 +125,39 @@ def compare_runs(
         repeat_count=repeat_count,
         port=port,
         directory=output_directory.absolute(),
+    )
+
+
+@app.command("rounds")
+def count_rounds(
+    cohort_directory: Path,
+    target: Annotated[Path, typer.Option(help="The cohort's target.json.")],
+    encoder: str = "40m",
+    pace: str = "continuous",
+    seed: int = 1,
+    round_count: Annotated[int, typer.Option(min=1)] = 22,
+    first_scored_version: Annotated[int, typer.Option(min=1)] = 5,
+    seconds_per_row: Annotated[float, typer.Option(help="Of a forward pass at every site.")] = 0.00035,
+    process_count: int = count_usable_cpus(),
+) -> None:
+    """Print each version's margins over the target, from a federation in one process."""
+    from benchmarks.quality.federation import Run  # Imports PyTorch.
+    from benchmarks.quality.targets import Target
+    from benchmarks.time_to_target.in_process import train_versions
+    from benchmarks.time_to_target.scoring import describe_margins
+
+    run = Run(
+        encoder=encoder,
+        seed=seed,
+        round_count=round_count,
+        first_scored_version=first_scored_version,
+        process_count=process_count,
+    )
+    scores = msgspec.json.decode(target.read_bytes(), type=Target)
+    curve = train_versions(run, cohort_directory, pace=pace, seconds_per_row=seconds_per_row)
+    print_table(
+        ["Version", "Tasks at target", "Mean margin", "Worst margin"],
+        [[evaluation.version, *describe_margins(evaluation, scores)] for evaluation in curve],
     )
 
 

@@ -72,22 +72,29 @@ def find_target_version(curve: Sequence[Evaluation], target: Target) -> int | No
     return None
 
 
+def describe_margins(evaluation: Evaluation, target: Target) -> list[str]:
+    """Return the tasks at target, the mean margin and the worst one."""
+    margins = target.compute_margins(evaluation)
+    worst_task = min(margins, key=margins.__getitem__)
+    return [
+        f"{sum(margin >= 0 for margin in margins.values())} of {len(margins)}",
+        f"{fmean(margins.values()):+.4f}",
+        f"{margins[worst_task]:+.4f} {worst_task}",
+    ]
+
+
 def print_scores(directory: Path, commit_seconds: Mapping[int, float]) -> None:
     """`commit_seconds` has each version's time since the first round opened."""
     curve, target = _read_scores(directory)
-    rows = []
-    for evaluation in curve:
-        margins = target.compute_margins(evaluation)
-        worst_task = min(margins, key=margins.__getitem__)
-        rows.append(
-            [
-                evaluation.version,
-                f"{commit_seconds[evaluation.version]:.0f}",
-                f"{sum(margin >= 0 for margin in margins.values())} of {len(margins)}",
-                f"{fmean(margins.values()):+.4f}",
-                f"{margins[worst_task]:+.4f} {worst_task}",
-            ]
-        )
+    rows = [
+        [
+            evaluation.version,
+            f"{commit_seconds[evaluation.version]:.0f}",
+            *describe_margins(evaluation, target),
+        ]
+        for evaluation in curve
+    ]
+    margins = target.compute_margins(curve[-1])
     print_table(["Version", "Seconds", "Tasks at target", "Mean margin", "Worst margin"], rows)
     drawdowns = compute_drawdowns(curve).values()
     print_table(

@@ -1,4 +1,5 @@
 import contextlib
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -59,3 +60,12 @@ def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
     assert parts[0][0].tasks != parts[2][0].tasks
     assert "not reached" in (tmp_path / "run" / "0.log").read_text()
+
+
+def test_a_federation_in_one_process_prints_each_versions_margins(small_cohort, tmp_path):
+    target_path, directory = tmp_path / "target.json", shutil.copytree(small_cohort, tmp_path / "cohort")
+    target_path.write_bytes(format_json(Target(scores={"length_of_stay": -1.0})))
+    options = ["--target", target_path, "--encoder", "small", "--round-count", 3, "--first-scored-version", 2]
+    command = [sys.executable, "-m", "benchmarks.time_to_target", "rounds", directory, "--process-count", 2]
+    output = subprocess.check_output([*map(str, command + options)], cwd=Path(__file__).parents[2], text=True)
+    assert output.count("1 of 1") == 2
