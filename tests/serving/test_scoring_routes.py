@@ -65,12 +65,15 @@ async def test_the_answers_equal_the_predictions_and_each_defect_is_refused(
             create_request(EVENT, subject_id="MRN-77", tasks=["stay"], explain=2)
         )
         (prediction,) = answer["predictions"]
-        assert (answer["original_subject_id"], answer["has_events"], prediction["task"]) == (
+        assert (answer["subject_id"], answer["has_events"], prediction["task"]) == (
             "MRN-77",
             True,
             "stay",
         )
         assert [item["code"] for item in prediction["explanation"]] == [LACTATE]
+        events = (*requests[0]["events"], EVENT | {"code": "LOINC//2524"})
+        unknown_codes = (await server.score_patient(create_request(*events)))["unknown_codes"]
+        assert "LOINC//2524" in unknown_codes and not {LACTATE, "MEDS_BIRTH"} & {*unknown_codes}
         for time in (TIME, f"{TIME}+08:00"):
             assert not (await server.score_patient(create_request(prediction_time=time)))["has_events"]
             for date, is_known in (("2024-05-31", True), ("2024-06-01", False)):  # A date ends at midnight.

@@ -88,7 +88,7 @@ async def test_only_an_approved_version_is_served(site, tmp_path):
         await server.wait_for_version(3)
         answer = await server.score_patient(request)
     assert list_predictions(answer) == await predict_with_site_export(federation, state)
-    assert answer["warnings"] == []
+    assert answer["warnings"] == [] and server.log_path.read_text().count("which awaits") == 1
     records = list(map(json.loads, (state.directory / "serving/approvals.jsonl").read_text().splitlines()))
     assert [(record["version"], record["reason"]) for record in records] == [(2, "Review 2"), (3, "Review 3")]
     assert records[-1]["model_hash"] == answer["model_hash"]

@@ -38,7 +38,7 @@ def write_admissions(directory, *, seed=0, recent_logit=-1.0, **columns):
         pl.when(IS_RECENT).then(value).otherwise(name).alias(name) for name, value in columns.items()
     )
     rows = create_labels(list(zip(range(SUBJECT_COUNT), times, labels, strict=True)))
-    write_meds(directory, events, dict.fromkeys(TASKS, rows))
+    write_meds(directory, events, dict(zip(TASKS, (rows.head(-720), rows), strict=True)))
 
 
 async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp_path):
@@ -50,7 +50,12 @@ async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp
 
     async def list_findings(*options, **changes):
         result = await run_monitor("--json", *options, **changes)
-        findings = json.loads(result.stdout)["findings"]
+        report = json.loads(result.stdout)
+        findings, counts = (
+            report["findings"],
+            [task["earlier"]["row_count"] for task in report["tasks"].values()],
+        )
+        assert counts[1] - counts[0] == 720  # A task has only its own rows.
         assert result.exit_code == (3 if findings else 0)
         return "\n".join(findings)
 

@@ -16,7 +16,7 @@ CREATININE, LACTATE, HEART_RATE = "LOINC//2160-0", "LOINC//2524-7", "LOINC//8867
 FEATURES_TEXT = (
     "code,mean,std,unit\n"
     f"{CREATININE},1.3,0.7,mg/dL\n{LACTATE},1.6,0.5,mmol/L\n{HEART_RATE},87,11,/min\n"
-    "AGE,57,17,\nGENDER//F,,,\nHOSPITAL_ADMISSION,,,\n"
+    "MEDS_BIRTH,,,\nGENDER//F,,,\nHOSPITAL_ADMISSION,,,\n"
 )
 TASKS = {
     "death": TaskSettings(type="binary", quorum=1),

@@ -58,6 +58,12 @@ class Patient:
     """A result of `annotate_events`."""
     warnings: list[str]
 
+    def list_unknown_codes(self) -> list[str]:
+        """Return the codes, after any mapping, that the schema lacks."""
+        if not (code_indexes := self.events["code_index"]).has_nulls():
+            return []
+        return sorted(set(self.events["code"][code_indexes.is_null().arg_true()]))
+
 
 class PatientReader:
     """Keep it between patients, in one thread at a time."""

@@ -21,6 +21,7 @@ SUMMARY_HEADINGS = (
 STYLE_SHEET = (resources.files(__package__) / "card.css").read_text(encoding="utf-8")
 
 _SUMMARY_METRICS = (("auroc", "r2"), ("auprc", "mean_absolute_error"), ("prevalence", "mean_error"))
+_WIDEST_USEFUL_INTERVAL = 0.4
 _HEAD_WARNINGS = {
     "stale": "its head missed its quorum in this version, and is older than the encoder",
     "no_evidence": "its head predicts the mean for every patient",
@@ -88,6 +89,15 @@ def _list_problems(task: TaskCard) -> list[str]:
         problems.append("no site has sent counts, which needs held_out labels and the site's consent")
     elif not all(result.metrics for result in task.held_out.values()):
         problems.append("the held-out subjects, or those of a class, are too few to tell from the noise")
+    elif any(
+        item.upper - item.lower > _WIDEST_USEFUL_INTERVAL
+        for result in task.held_out.values()
+        for name, item in result.metrics.items()
+        if name in ("auroc", "r2")
+    ):
+        problems.append(
+            "it has so few held-out subjects that its score is mostly noise; read only the interval"
+        )
     return problems
 
 

@@ -24,16 +24,8 @@ from mtfed.serving.models import ExportSource
 
 _BODY_TIMEOUT_SECONDS = 30.0
 _LATENCY_BUCKETS = (0.0025, 0.005, 0.0075, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 1.0, 5.0)
-_PATIENT_COLUMNS = (
-    "subject_id",
-    "original_subject_id",
-    "prediction_time",
-    "has_events",
-    "is_input_suspect",
-    "input_warning",
-    "version",
-    "model_hash",
-)
+_OMITTED_COLUMNS = ("subject_id", "original_subject_id", "prediction_time", "label")
+_PATIENT_COLUMNS = ("version", "model_hash", "has_events", "is_input_suspect", "input_warning")
 """They are the same for each task, so an answer has them once."""
 
 
@@ -113,19 +105,22 @@ class ScoringService:
         return _create_response(200, answer)
 
     def _create_answer(self, predictor: Predictor, body: bytes) -> dict[str, object]:
-        request, patient = decode_request(body)
+        request, stored = decode_request(body)
         tasks = predictor.select_trained_tasks(request.tasks, warns=False)
-        frame, messages = predictor.score_patient(patient, tasks, explain=request.explain)
-        columns = frame.to_dict(as_series=False)
-        del columns["label"]
-        answer = {name: columns.pop(name)[0] for name in _PATIENT_COLUMNS}
-        answer["predictions"] = [
-            dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)
-        ]
-        answer["prediction_time"] = patient.prediction_time
-        answer["untrained_tasks"] = predictor.untrained_tasks
-        answer["warnings"] = messages + self._source.list_warnings()
-        return answer
+        frame, patient = predictor.score_patient(stored, tasks, explain=request.explain)
+        columns = {column.name: column.to_list() for column in frame if column.name not in _OMITTED_COLUMNS}
+        shared = {name: columns.pop(name)[0] for name in _PATIENT_COLUMNS}
+        return {
+            "subject_id": request.subject_id,
+            "prediction_time": request.prediction_time,
+            **shared,
+            "predictions": [
+                dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)
+            ],
+            "untrained_tasks": predictor.untrained_tasks,
+            "unknown_codes": patient.list_unknown_codes(),
+            "warnings": patient.warnings + self._source.list_warnings(),
+        }
 
     async def _describe_model(self, request: web.Request) -> web.Response:
         if refusal := self._check_access(request):

@@ -46,7 +46,6 @@ class ExportSource:
         self.predictor: Predictor | None = None
         self.failure: str | None = None
         """Why the last attempt to switch has failed."""
-        self.switch_count = 0
         self._directory, self._data_directory = directory, data_directory
         self._device, self._permitted_encoder = device, permitted_encoder
         self._loaded_file: tuple[int, int] | None = None
@@ -59,7 +58,7 @@ class ExportSource:
         return self.failure or "the model is still loading"
 
     async def follow_changes(self) -> NoReturn:
-        failure_count = 0
+        failure_count, logged_warnings = 0, list[str]()
         while True:
             started_at = time.monotonic()
             try:
@@ -68,11 +67,14 @@ class ExportSource:
             except (
                 Exception
             ) as error:  # A custom encoder may raise anything, and the former model still works.
-                if self.failure != (message := str(error) or type(error).__name__):
-                    _logger.error(
-                        "cannot switch: %s", message, exc_info=not isinstance(error, MtfedError | OSError)
-                    )
+                message = str(error) or type(error).__name__
+                if message != self.failure and not isinstance(error, MtfedError | OSError):
+                    _logger.exception("cannot load the next model")
                 self.failure, failure_count = message, failure_count + 1
+            for warning in (warnings := self.list_warnings()):
+                if warning not in logged_warnings:
+                    _logger.warning("%s", warning)
+            logged_warnings = warnings
             backoff_seconds = min(failure_count * (time.monotonic() - started_at), _MAXIMUM_BACKOFF_SECONDS)
             await asyncio.sleep(_POLL_SECONDS + backoff_seconds)
 
@@ -81,7 +83,7 @@ class ExportSource:
         current_file = ((status := path.stat()).st_ino, status.st_mtime_ns) if path.exists() else None
         if current_file is None or current_file != self._loaded_file:
             self.predictor = predictor = await asyncio.to_thread(self._load_predictor)
-            self._loaded_file, self.switch_count = current_file, self.switch_count + 1
+            self._loaded_file = current_file
             _logger.info("serving version %d", predictor.version, extra={"model_hash": predictor.model_hash})
 
     def _check_encoder(self, predictor: Predictor) -> None:

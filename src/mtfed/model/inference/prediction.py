@@ -24,7 +24,7 @@ from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled
 from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.output import stage_output
-from mtfed.data.patient import MODIFIER_COLUMN, PatientReader, StoredPatient
+from mtfed.data.patient import MODIFIER_COLUMN, Patient, PatientReader, StoredPatient
 from mtfed.data.read_policy import UNRESTRICTED
 from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
 from mtfed.data.rules.records import DataRules
@@ -179,22 +179,22 @@ class Predictor:
         """
         selected = self.select_trained_tasks(tasks)
         stored = self._patient_reader[0].convert_events(events, prediction_time)
-        predictions, messages = self.score_patient(stored, selected, explain=explain)
+        predictions, patient = self.score_patient(stored, selected, explain=explain)
         self._warn_of_heads(selected)
-        for message in messages:
+        for message in patient.warnings:
             warnings.warn(message, DataWarning, stacklevel=2)
         return predictions
 
     def score_patient(
         self, stored: StoredPatient, tasks: Mapping[str, TaskSettings], *, explain: int = 0
-    ) -> tuple[pl.DataFrame, list[str]]:
-        """Like `score`, for trained `tasks`. It returns the data's warnings instead of raising them."""
+    ) -> tuple[pl.DataFrame, Patient]:
+        """Like `score`, for trained `tasks`. The patient has the warnings, which are not raised."""
         with self._lock:
             reader, checker = self._patient_reader
             patient = reader.read_patient(stored)
             keys = (patient.row[name].to_numpy() for name in ROW_KEY)
             rows = patient.row.hstack(describe_rows([checker.find_marks(patient.events)], *keys))
-            return self._predict_rows(rows, patient.features, tasks, {}, explain), patient.warnings
+            return self._predict_rows(rows, patient.features, tasks, {}, explain), patient
 
     @functools.cached_property
     def _patient_reader(self) -> tuple[PatientReader, InputChecker]:

@@ -7,7 +7,9 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.dataset import open_reader
+from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.legacy import resolve_directory
+from mtfed.data.meds.directory import list_label_files
 from mtfed.data.read_policy import UNRESTRICTED
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, Export, load_export
 from mtfed.model.inference.input_drift import InputChanges, compare_inputs, find_last_time, select_window
@@ -64,7 +66,8 @@ def monitor_model(
     tasks = {name: task for name, task in trained_tasks.items() if configuration.policy.allows_task(name)}
     if not tasks:
         raise ConfigurationError(f"allowed_tasks has none of the trained tasks {', '.join(trained_tasks)}")
-    settings = {name: tasks[task] for name, task in map_prediction_names(tasks).items()}
+    task_names = map_prediction_names(tasks)
+    settings = {name: tasks[task] for name, task in task_names.items()}
     label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
     check_thresholds(thresholds, [name for name in settings if name not in label_stds])
     reader = open_reader(resolve_directory(configuration.data_directory), UNRESTRICTED, export.rules)
@@ -78,6 +81,8 @@ def monitor_model(
     else:
         windows = predictions.with_columns(select_window(pl.col("prediction_time"), end_time, window))
         for (name,), rows in windows.drop_nulls("window").group_by("task", maintain_order=True):
+            if index_path is None and (paths := list_label_files(reader.directory, task_names[name])):
+                rows = rows.join(reader.read_label_rows(paths), ROW_KEY, "semi")  # Omit other tasks' rows.
             if settings[name].type == "time_to_event":  # A recent row's outcome is known only if it occurred.
                 rows = rows.with_columns(label=pl.lit(None, pl.Float32))
             changes[name] = compare_predictions(
