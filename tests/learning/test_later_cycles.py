@@ -175,6 +175,16 @@ def test_corrected_labels_reach_the_predictions_within_12_rounds_at_no_cost_to_a
     assert {head.state for head in federation.manifest.heads.values()} == {"converged"}
 
 
+def test_a_cycle_that_interrupts_an_early_promoted_one_trains_a_challenger(tmp_path):
+    federation = revise_values(tmp_path)
+    while federation.state.cycle.outcome != "promoted":
+        federation.run_round()
+    assert federation.state.cycle.phase == "training"
+    federation.retraining_count += 1
+    assert run_challenger(federation).reason is CycleReason.REQUEST
+    assert not federation.run_round().stale_tasks
+
+
 def test_no_early_promotion_changes_a_head_below_its_quorum(tmp_path):
     federation = revise_values(tmp_path)
     for _ in range(5):

@@ -128,11 +128,11 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
         )
         rate = compute_annealed_peak(previous, base.version, math.fsum(event_counts.values()))
         is_late = rate < full_rate / 2
-        if not (is_late and base.is_migration):
+        if previous.outcome is None and not (is_late and base.is_migration):
             peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
             cycle = replace(cycle, peak_rate=peak_rate, is_provisional=previous.is_provisional or is_late)
             return replace(state, cycle=cycle)
-        # A higher rate would overfit the served heads. They stay as they are, without their finishing rounds.
+        # The served heads stay as they are, without their finishing rounds. A higher rate would overfit them.
         state = replace(state, cycle=replace(previous, outdated_tasks=tuple(tasks)))
         cycle = replace(cycle, changed_tasks=tuple(tasks))
     # A head without its quorum stays useful only under the encoder that it was trained with, or near that.
