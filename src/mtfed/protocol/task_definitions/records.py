@@ -57,8 +57,8 @@ class BaselineChange(_Part, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if (self.difference is None) == (self.ratio is None) or self.difference == 0 or self.ratio == 1:
             raise ValueError("a change needs either a `difference` other than 0 or a `ratio` other than 1")
-        if not parse_duration(self.window):
-            raise ValueError("the window of a baseline cannot be empty")
+        if not timedelta(seconds=1) <= parse_duration(self.window) <= timedelta(days=3660):
+            raise ValueError("the window of a baseline must be from a second to 10 years")
 
     @property
     def is_fall(self) -> bool:

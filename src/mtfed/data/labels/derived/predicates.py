@@ -114,7 +114,13 @@ def _select_changes(events: pl.DataFrame, change: BaselineChange) -> pl.DataFram
         return events
     sign = -1 if change.is_fall else 1
     value = sign * _VALUE.cast(pl.Float64)
-    baseline = value.rolling_min_by("time", parse_duration(change.window), closed="left").over("subject_id")
+    # One clock for all subjects, on which every longer gap just exceeds the window, needs no grouping.
+    length = parse_duration(change.window) // timedelta(milliseconds=1)
+    gap = pl.when(pl.col("subject_id") == pl.col("subject_id").shift()).then(
+        pl.col("time").dt.epoch("ms").diff()
+    )
+    clock = pl.min_horizontal(gap, length + 1).cum_sum()
+    baseline = value.rolling_min_by(clock, f"{length}i", closed="left")
     threshold = baseline * change.ratio if change.ratio else baseline + abs(change.difference or 0)
     return events.filter(value + _TOLERANCE * value.abs() >= threshold)
 

@@ -38,16 +38,24 @@ class Timeline:
                 "subject_id"
             ]
             events = events.filter(pl.col("subject_id").is_in(subject_ids.implode()))
-        self._events = events.drop_nulls("time").with_columns(
-            subject=pl.col("subject_id").rle_id().cast(pl.Int64),
-            slot=pl.struct("subject_id", "time").rle_id(),
+        is_new_slot = pl.any_horizontal(
+            pl.col(name).ne_missing(pl.col(name).shift()) for name in ("subject_id", "time")
+        )
+        self._events = (
+            events.select("subject_id", "time", "code", "numeric_value", "unit")
+            .drop_nulls("time")
+            .with_columns(
+                subject=pl.col("subject_id").rle_id().cast(pl.Int64),
+                slot=is_new_slot.cum_sum() - 1,
+            )
         )
         slots = self._events.filter(pl.col("slot").ne_missing(pl.col("slot").shift()))
         self.subject_ids: Integers = slots["subject_id"].unique(maintain_order=True).to_numpy()
         self.subjects: Integers = slots["subject"].to_numpy()
         self.times: Integers = slots["time"].dt.epoch("us").to_numpy()
-        self._distinct_times = np.unique(self.times)
-        self._keys = self._compute_keys(self.subjects, self.times)
+        self._distinct_times, ranks = np.unique(self.times, return_inverse=True)
+        self._keys = self.subjects * (len(self._distinct_times) + 1) + ranks
+        """A subject and the rank of a time fit in one integer, which a subject and a time do not."""
         self._counts: dict[str, Integers] = {}
 
     def get_counts(self, name: str) -> Integers:
@@ -78,12 +86,10 @@ class Timeline:
         is_found = np.append(self.subjects[slots], -1)[indexes] == subjects
         return np.where(is_found, np.append(self.times[slots], default)[indexes], default)
 
-    def _compute_keys(self, subjects: Integers, times: Integers) -> Integers:
-        """A subject and the rank of a time fit in one integer, which a subject and a time do not."""
-        return subjects * (len(self._distinct_times) + 1) + np.searchsorted(self._distinct_times, times)
-
     def _locate(self, subjects: Integers, times: Integers) -> Integers:
-        return np.searchsorted(self._keys, self._compute_keys(subjects, times))
+        """Return the index of each subject's first slot from its time."""
+        ranks = np.searchsorted(self._distinct_times, times)
+        return np.searchsorted(self._keys, subjects * (len(self._distinct_times) + 1) + ranks)
 
     def _select_events(self, name: str, predicate: Predicate, events: pl.DataFrame) -> pl.DataFrame:
         if (codes := select_codes(predicate, self._codes)).len():
@@ -100,10 +106,11 @@ class Timeline:
             slots = self._select_events(name, predicate, self._events)["slot"].to_numpy()
             return np.bincount(slots, minlength=len(self.times))
         operator, names = parse_expression(predicate.expr)
-        has_any: NDArray[np.bool_] = np.any([self.get_counts(item) for item in names], axis=0)
-        if operator == "or":
-            return has_any
-        starts = self.times - count_microseconds(parse_duration(predicate.within or "0s"))
-        counts = [self.count_events(item, self.subjects, starts, self.times + 1) for item in names]
-        has_all: NDArray[np.bool_] = np.all(counts, axis=0)
-        return has_any & has_all
+        inputs = np.array([self.get_counts(item) > 0 for item in names])
+        if not predicate.within:
+            return np.asarray(inputs.any(axis=0) if operator == "or" else inputs.all(axis=0))
+        slots = np.flatnonzero(inputs.any(axis=0))
+        subjects, times = self.subjects[slots], self.times[slots]
+        starts = times - count_microseconds(parse_duration(predicate.within))
+        counts = [self.count_events(item, subjects, starts, times + 1) for item in names]
+        return np.bincount(slots[np.all(counts, axis=0)], minlength=len(self.times))
