@@ -556,3 +556,27 @@ def test_a_dated_result_replaces_the_event_that_had_none(append_rows, directory)
     for cell in ("", "no"):
         append_rows(f"1,2024-01-01,X,{cell}\n")
     assert pl.read_parquet(directory / "data")["text_value"].to_list() == ["no"]
+
+
+def test_a_duration_is_stored_with_its_event_and_either_may_be_corrected(append_rows, directory, tmp_path):
+    def append_labels(header, *lines):
+        (path := tmp_path / "death.csv").write_text(
+            "\n".join([f"subject_id,prediction_time,{header}", *lines, ""])
+        )
+        return import_csv([], directory, labels=[LabelSource(path)], options=ImportOptions(is_append=True))
+
+    append_rows("1,,AGE,60\n2,,AGE,70\n")
+    append_labels("label,event_observed", "1,2024-01-01 08:00,1,no", "2,2024-01-01 08:00,0,1")
+    summary = append_labels("label,event_observed", "1,2024-01-01 08:00,1,yes", "2,2024-01-01 08:00,0,true")
+    assert (summary.tasks["death"].type, summary.tasks["death"].changes) == (
+        "time_to_event",
+        ChangeCounts(1, 1, 1),
+    )
+    assert pl.read_parquet(directory / "labels/death").select("float_value", "boolean_value").rows() == [
+        (1, True),
+        (0, True),
+    ]
+    with pytest.raises(DataError, match="line 2 has no event_observed, unlike other death labels"):
+        append_labels("label", "1,2024-01-01 08:00,1")
+    with pytest.raises(DataError, match="line 2: event_observed '' is not 1, 0"):
+        append_labels("label,event_observed", "1,2024-01-01 08:00,1,")

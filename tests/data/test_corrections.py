@@ -152,3 +152,11 @@ def test_a_missed_export_changes_no_label_of_a_newer_one(import_files, directory
         import_files(missed, modification_time=1e9, **options)
     import_files(missed, modification_time=1e9, export_order="older", **options)
     assert MedsReader(directory).read_labels("death", "binary")["label"].to_list() == [1, 0]
+
+
+def test_a_mistyped_date_makes_no_later_export_seem_older(import_files, directory):
+    import_files(["2,2025-01-01 08:00,K,4", *(f"{subject},2024-01-01 08:00,K,40" for subject in range(200))])
+    assert (
+        import_files(["1,2024-01-01 08:00,K,4", "1,2024-01-02 08:00,K,5"]).event_changes.replaced_row_count
+        == 1
+    )

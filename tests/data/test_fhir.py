@@ -237,3 +237,10 @@ def test_an_invalid_export_is_refused(tmp_path, name, content, message):
     (tmp_path / name).write_bytes(content)
     with pytest.raises(DataError, match=message):
         import_csv([tmp_path], tmp_path / "meds", options=OPTIONS)
+
+
+def test_the_resource_types_without_events_are_named(tmp_path):
+    export = write_fhir_export(tmp_path / "export", [create_observation(), create_resource("Goal")])
+    assert import_csv([export], tmp_path / "meds", options=OPTIONS).warnings == [
+        "resources of these types give no events: 1 'Goal'"
+    ]

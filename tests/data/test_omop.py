@@ -207,3 +207,15 @@ def test_each_common_loinc_code_has_its_check_digit():
     ):
         digits = (int(digit) * (1 + index % 2) for index, digit in enumerate(reversed(code.replace("-", ""))))
         assert sum(digit // 10 + digit % 10 for digit in digits) % 10 == 0, code
+
+
+def test_a_file_that_may_be_a_table_is_read_or_named(import_export, tmp_path):
+    tables = {
+        name: ["person_id,death_date", f"{index},2024-05-01"]
+        for index, name in enumerate(["death_2024_q1", "death-9f3a", "deaths"])
+    }
+    summary = import_export(observation_period=["a"], death_ext=["a"], **tables)
+    (warning,) = summary.warnings
+    assert (
+        summary.subject_count == 2 and "1 files such as" in warning and "deaths.csv are not read" in warning
+    )

@@ -211,6 +211,7 @@ def test_comments_and_unused_predicates_change_no_hash(tmp_path):
         ("b: {code: B}", "a: {code: B}", "a key is repeated"),
         ("code: B", "expr: 'or(a, b)'", "b refer to each other"),
         ("start: trigger", "start: end - 1h", "target.* refer to each other"),
+        ("start: trigger, ", "", "missing required field `start`"),
         ("start: trigger", "start: other.end", "refers to 'other.end'"),
         ("2h", "2 fortnights", "'2 fortnights' is no duration"),
         ("2h", "999999999d", "over 150 years"),
@@ -234,7 +235,15 @@ def test_an_invalid_definition_is_refused(tmp_path, old, new, message):
 
 @pytest.mark.parametrize(
     ("template", "keys", "message"),
-    [("mortality", 'type = "regression"', "gives labels of the type binary, but the task's is regression")],
+    [
+        ("mortality", 'type = "regression"', "gives labels of the type binary, but the task's is regression"),
+        (
+            "kidney_injury",
+            'type = "ordinal"\nclasses = ["a", "b", "c"]',
+            "gives 4 classes, but the task has 3",
+        ),
+        ("length_of_stay", 'type = "regression"\nunit = "h"', "gives days, but the task's unit is h"),
+    ],
 )
 def test_a_definition_must_suit_its_task(tmp_path, template, keys, message):
     (tmp_path / "task.yaml").write_text(read_template(template))

@@ -1,5 +1,6 @@
 """Relating an import's files to those of the earlier batches: which are known, and which may be older."""
 
+import functools
 from collections.abc import Sequence
 from datetime import datetime, timedelta
 from typing import Literal
@@ -10,7 +11,7 @@ from mtfed.data.rules.calendar import is_offset_range, is_placeholder_date
 from mtfed.data.sources.cells import record_remark
 from mtfed.data.sources.files import ImportedFile
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER, BatchRecord, SourceRecord
-from mtfed.data.store.facts import OFFSET
+from mtfed.data.store.facts import OFFSET, TIME_TYPE
 from mtfed.protocol.errors import DataError
 
 MISSED_REMARK = "skipped: a newer export has another result"
@@ -19,6 +20,7 @@ _COPY_DURATION_NS = 600 * 10**9
 """Files that were copied together have modification times in any order."""
 _END_TOLERANCE = timedelta(hours=12)
 """The tables of one export end at different times of its last day."""
+_OUTLIER_LIMIT = 1000
 _ORIGIN_SCHEMA = pl.Schema({"source_index": pl.Int32, "batch": pl.Int32, "stored_source_index": pl.Int32})
 _ADVICE = (
     "Pass --export-order older if it is a missed export, which then changes no result of a newer one, or "
@@ -46,17 +48,28 @@ class ImportHistory:
             if {(source.digest, source.options_digest), (source.digest, None)} & digests
             and export_order != "newer"
         ]
-        self.last_event_time: datetime | None = None
+        self._last_times, self._event_count = pl.Series("local_time", dtype=TIME_TYPE), 0
         self._question: str | None = None
         self._has_other_rows = False
 
     def observe_events(self, events: pl.DataFrame) -> None:
-        """Update `last_event_time`. A relative time, or one in the future, dates no export."""
-        limit = datetime.now() + timedelta(days=1)
+        """Call it for all events before the first merge. A relative time, or one in the future, dates no export."""
+        time, limit = pl.col("local_time"), datetime.now() + timedelta(days=1)
+        times = (
+            events.select(time, "time_kind").filter(time <= limit, pl.col("time_kind") != OFFSET).to_series()
+        )
+        self._event_count += len(times)
+        self._last_times = pl.concat([self._last_times, times]).top_k(_OUTLIER_LIMIT + 1)
+
+    @functools.cached_property
+    def last_event_time(self) -> datetime | None:
+        """The last time of all events, apart from a few that may be planned or mistyped."""
+        times = self._last_times.sort(descending=True).slice(min(self._event_count // 100, _OUTLIER_LIMIT), 1)
         time = pl.col("local_time")
-        times = events.lazy().filter(time <= limit, pl.col("time_kind") != OFFSET).select(time.max())
-        last = times.remove(is_offset_range(time) | is_placeholder_date(time)).collect().to_series()
-        self.last_event_time = max(filter(None, (self.last_event_time, *last)), default=None)
+        return next(
+            iter(times.to_frame().remove(is_offset_range(time) | is_placeholder_date(time))["local_time"]),
+            None,
+        )
 
     def is_known(self) -> pl.Expr:
         """Select the rows of a file that an earlier batch has read in the same way."""

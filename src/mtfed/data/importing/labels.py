@@ -12,7 +12,7 @@ from mtfed.data.meds.directory import LABELS_DIRECTORY, list_parquet_files
 from mtfed.data.rules.calendar import is_midnight, is_placeholder_date
 from mtfed.data.rules.times import convert_local_times
 from mtfed.data.rules.zones import HospitalZones
-from mtfed.data.sources.label_files import LabelFiles
+from mtfed.data.sources.label_files import EVENT_ROLE, LabelFiles
 from mtfed.data.store.batch_writer import BatchWriter
 from mtfed.data.store.batches import ADDED_DIRECTORY, format_batch_name
 from mtfed.data.store.facts import DATE, INSTANT, LABEL_FACTS, TIME_TYPE
@@ -21,6 +21,7 @@ from mtfed.protocol.errors import DataError
 
 _ROW_KEY = ["subject_id", "prediction_time"]
 _VALUE_COLUMNS = "^(?:boolean|float|integer)_value$"
+_EVENT_COLUMNS = ("boolean_value", "float_value")
 _LABEL, _TIME, _KIND = pl.col("label"), pl.col("prediction_time"), pl.col("time_kind")
 
 
@@ -40,7 +41,7 @@ class LabelWriter:
         shards.zone = shards.zone or event_zone
         has_events = pl.col("subject_id").is_in(self.event_subjects["subject_id"].implode())
         is_binary_label = _LABEL.is_in([0.0, 1.0])
-        kind = pl.struct("unit", "is_float", is_binary=is_binary_label, has_events=has_events)
+        kind = pl.struct("unit", "is_float", EVENT_ROLE, is_binary=is_binary_label, has_events=has_events)
         tables, label_count, unmatched_count = [], 0, 0
         for frame in self.files.iterate_labels(task):
             tables.append(frame.filter(kind.is_first_distinct()))
@@ -50,15 +51,22 @@ class LabelWriter:
             )
         examples = pl.concat(tables)
         non_binary = examples.remove(is_binary_label)
-        is_binary = not (examples["is_float"].any() or non_binary.height)
+        is_duration = bool(examples[EVENT_ROLE].count())
+        is_binary = not (examples["is_float"].any() or non_binary.height or is_duration)
         if shards.index.height:
             stored = shards.read_shard(shards.index["name"][0]).rows
-            is_binary = "boolean_value" in stored and bool(stored["boolean_value"].count())
+            has_flags, has_floats = (name in stored and bool(stored[name].count()) for name in _EVENT_COLUMNS)
+            is_binary, is_duration = has_flags and not has_floats, has_flags and has_floats
         elif unmatched_count == label_count:
             raise DataError(
                 f"no subject with a {task} label has events: {self.history.locate_row(examples)} has "
                 f"subject_id {examples['identifier'][0]!r}, and the events have identifiers like "
                 f"{self.event_subjects['identifier'].min()!r}"
+            )
+        if (others := examples.filter(pl.col(EVENT_ROLE).is_null() == is_duration)).height:
+            raise DataError(
+                f"{self.history.locate_row(others)} has {'no' if is_duration else 'an'} {EVENT_ROLE}, unlike "
+                f"other {task} labels. To change the type, delete labels/{task} and import all of its labels"
             )
         if is_binary and non_binary.height:
             raise DataError(
@@ -73,12 +81,13 @@ class LabelWriter:
             }
             stage_label_unit(self.writer, task, locations)
         value = _LABEL.cast(pl.Boolean).alias("boolean_value") if is_binary else _LABEL.alias("float_value")
-        frames = (frame.select(*LABEL_FACTS, value) for frame in self.files.iterate_labels(task))
+        values = [value, *[pl.col(EVENT_ROLE).alias("boolean_value")] * is_duration]
+        frames = (frame.select(*LABEL_FACTS, *values) for frame in self.files.iterate_labels(task))
         changes = self.writer.write_rows(
             shards, frames, lambda stored, rows: self._merge_rows(task, stored, rows)
         )
         return TaskSummary(
-            type="binary" if is_binary else "regression",
+            type="binary" if is_binary else "time_to_event" if is_duration else "regression",
             label_count=label_count,
             label_count_without_events=unmatched_count,
             changes=changes,
@@ -89,7 +98,7 @@ class LabelWriter:
     ) -> tuple[pl.Series, pl.DataFrame]:
         # In local time, the start of a date is the instant 00:00.
         key = [*_ROW_KEY, "time_kind"] if self.zones.names else _ROW_KEY
-        rows = rows.with_columns(label=_select_label()).unique(
+        rows = rows.with_columns(label=_select_label(rows)).unique(
             [*key, "label"], keep="first", maintain_order=True
         )
         is_conflict = pl.struct(key).is_duplicated()
@@ -102,7 +111,7 @@ class LabelWriter:
         self.history.record_remark("skipped: placeholder date", rows.filter(is_conflict), "prediction_time")
         rows = rows.remove(is_conflict).with_row_index()
         tables = [
-            shard.rows.select("subject_id", _TIME.cast(TIME_TYPE), _KIND, label=_select_label())
+            shard.rows.select("subject_id", _TIME.cast(TIME_TYPE), _KIND, label=_select_label(shard.rows))
             for shard in stored
             if shard.rows.height
         ]
@@ -161,5 +170,10 @@ class LabelWriter:
         return rows.join(old, _ROW_KEY).filter(stored_kind.is_null() | (has_one_kind & (not is_converted)))
 
 
-def _select_label() -> pl.Expr:
-    return pl.coalesce(pl.col(_VALUE_COLUMNS).cast(pl.Float32), pl.lit(None, pl.Float32))
+def _select_label(rows: pl.DataFrame) -> pl.Expr:
+    """Return one number that is equal for equal labels. That of a censored duration is negative."""
+    label = pl.coalesce(pl.col(_VALUE_COLUMNS).cast(pl.Float32), pl.lit(None, pl.Float32))
+    if not set(_EVENT_COLUMNS).issubset(rows.columns):
+        return label
+    days, is_event = pl.col("float_value").cast(pl.Float32), pl.col("boolean_value").cast(pl.Boolean)
+    return pl.coalesce(pl.when(is_event).then(days).when(~is_event).then(-1 - days), label)

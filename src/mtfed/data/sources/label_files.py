@@ -34,9 +34,21 @@ from mtfed.runtime.text import has_control_character
 
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
 
+EVENT_ROLE = "event_observed"
+"""With such a column, the label is a duration, which is censored where the cell is false."""
+
 _KEY_ROLES = ("subject_id", "prediction_time", "task")
 _EXTENSION = re.compile(r"(\.(csv|tsv|psv|txt|tab|dat|parquet|parq|pq))*(\.gz)?$", re.IGNORECASE)
-_STAGED_COLUMNS = ("line", "identifier", "subject_id", "name", "unit", "is_float", "^(?:number|time)_.*$")
+_STAGED_COLUMNS = (
+    "line",
+    "identifier",
+    "subject_id",
+    "name",
+    "unit",
+    "is_float",
+    EVENT_ROLE,
+    "^(?:number|time)_.*$",
+)
 
 
 @dataclass
@@ -64,11 +76,15 @@ class LabelFiles:
             file = SourceFile(self._context, table, value_indexes, task=task)
             # The next import of this table may be that of another task's column.
             stated = {
-                name: role for name, role in table.rules.stated.items() if role in (*_KEY_ROLES, "", "unit")
+                name: role
+                for name, role in table.rules.stated.items()
+                if role in (*_KEY_ROLES, EVENT_ROLE, "", "unit")
             }
             file.header_rules = replace(table.rules, stated=stated)
             unit_indexes = table.find_columns("unit") or table.find_columns("units")
-            key_indexes = [index for role in _KEY_ROLES if (index := table.find_column(role)) is not None]
+            key_indexes = [
+                index for role in (*_KEY_ROLES, EVENT_ROLE) if (index := table.find_column(role)) is not None
+            ]
             for cells in table.iterate_frames(
                 list(dict.fromkeys([*key_indexes, *unit_indexes, *value_indexes])), []
             ):
@@ -104,7 +120,7 @@ class LabelFiles:
         return file.summary
 
     def iterate_labels(self, task: str) -> Iterator[pl.DataFrame]:
-        """Yield `LABEL_FACTS`, `identifier`, `label`, `unit`, and whether its column `is_float`."""
+        """Yield `LABEL_FACTS`, `identifier`, `label`, `unit`, `EVENT_ROLE` and `is_float`, of its column."""
         is_date, offset = pl.col("time_kind") == DATE, pl.col("time_offset")
         is_end = is_date & (self._context.options.prediction_date == "end")
         for file, spelling in self.tasks[task].spellings:
@@ -116,6 +132,7 @@ class LabelFiles:
                     "identifier",
                     "unit",
                     "is_float",
+                    EVENT_ROLE,
                     prediction_time=subtract_offset(
                         pl.when(is_end).then(time + END_OF_DAY).otherwise(time), offset
                     ),
@@ -143,7 +160,7 @@ class LabelFiles:
                 f"{file.path}, line {line_number}: prediction_time {text!r} has no day. For offsets, such as "
                 "minutes since admission, pass --time-unit"
             )
-        frame = file.values.parse_values(frame, "label", _parse_label)
+        frame = _parse_events(file.path, file.values.parse_values(frame, "label", _parse_label))
         file.values.observe_values(summary, frame)
         file.truncation.observe_rows(frame)
         frame = skip_rows(summary, frame, is_maximum_date(time), "placeholder date", "time")
@@ -198,8 +215,9 @@ def _select_fields(
         names = " and ".join(table.column_names[index] for index in value_indexes if row[str(index)])
         raise DataError(
             f"{table.path}, line {row['line']} has values in {names}; exactly one must hold the label. To "
-            "ignore a column, pass --rename COLUMN="
+            f"ignore a column, pass --rename COLUMN=. For an event's flag, pass --rename COLUMN={EVENT_ROLE}"
         )
+    event_index = table.find_column(EVENT_ROLE)
     task_index, float_index = table.find_column("task"), table.find_column("float_value")
     return cells.select(
         "line",
@@ -208,8 +226,23 @@ def _select_fields(
         time=select_cell(table.find_column("prediction_time")),
         name=pl.lit(task) if task_index is None else select_cell(task_index),
         value=pl.coalesce(*values, pl.lit("")),
+        event_text=pl.lit(None, pl.String) if event_index is None else select_cell(event_index),
         is_float=~is_missing(select_cell(float_index if float_index in value_indexes else None)),
     )
+
+
+def _parse_events(path: Path, frame: pl.DataFrame) -> pl.DataFrame:
+    words = {word: bool(value) for word, value in {**BOOLEAN_WORDS, "0": 0, "1": 1}.items()}
+    word = pl.col("event_text").str.to_lowercase().str.strip_suffix(".0")
+    frame = frame.with_columns(
+        word.replace_strict(words, default=None, return_dtype=pl.Boolean).alias(EVENT_ROLE)
+    )
+    invalid = frame.filter(pl.col("event_text").is_not_null(), pl.col(EVENT_ROLE).is_null())
+    for line_number, text in invalid.select("line", "event_text").head(1).rows():
+        raise DataError(
+            f"{path}, line {line_number}: {EVENT_ROLE} {text[:100]!r} is not 1, 0, true, false, yes or no"
+        )
+    return frame
 
 
 def _parse_label(text: str) -> tuple[object, ...]:

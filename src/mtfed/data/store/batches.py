@@ -54,7 +54,7 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     is_initial: bool = False
     """Whether the import created the directory."""
     last_event_time: datetime | None = None
-    """The latest local time among the events of its files. It shows when they were exported."""
+    """About the latest local time among the events of its files. It shows when they were exported."""
     has_offsets: bool | None = None
     """Whether the times of day state UTC offsets. It is None if the batch has none."""
 

@@ -14,7 +14,7 @@ from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.settings import MAXIMUM_DEFINITION_LENGTH
 from mtfed.protocol.task_definitions.records import SPECIAL_PREDICATES, TaskDefinition
 
-_NULLS = ("", "~", "null", "Null", "NULL")
+_NULLS = ("", "~", "null", "Null", "NULL", "None")
 _IGNORED_KEYS = ("description", "metadata")
 
 
@@ -26,7 +26,8 @@ class _Loader(yaml.BaseLoader):
             raise yaml.MarkedYAMLError(
                 problem="a key is repeated in the mapping", problem_mark=node.start_mark
             )
-        return {key: value for key, value in mapping.items() if value not in _NULLS and value != "None"}
+        values = {key: None if value in _NULLS else value for key, value in mapping.items()}
+        return {key: value for key, value in values.items() if value is not None or key in ("start", "end")}
 
 
 def read_definition(path: Path) -> str:

@@ -39,4 +39,13 @@ def find_type_conflict(task: TaskSettings, text: str) -> str | None:
         )
     if task.type not in types:
         return f"gives labels of the type {' or '.join(types)}, but the task's is {task.type}"
+    if isinstance(label, Label) and task.classes and label.class_count != len(task.classes):
+        return f"gives {label.class_count} classes, but the task has {len(task.classes)}"
+    if (
+        isinstance(label, Label)
+        and task.unit
+        and task.type == "regression"
+        and task.unit.lower()[0] != str(label.duration)[0]
+    ):
+        return f"gives {label.duration}, but the task's unit is {task.unit}"
     return None

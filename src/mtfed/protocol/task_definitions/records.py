@@ -109,8 +109,8 @@ class Label(_Part, frozen=True, kw_only=True):
 
 
 class Window(_Part, frozen=True, kw_only=True):
-    start: _Text | None = None
-    end: _Text | None = None
+    start: _Text | None
+    end: _Text | None
     start_inclusive: bool
     end_inclusive: bool
     has: dict[Key, _Text] = {}

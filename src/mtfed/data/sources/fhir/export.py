@@ -1,6 +1,7 @@
 """The tables of events of a FHIR bulk export, one for each file. A resource's `id` is its events' key."""
 
 import functools
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -49,14 +50,19 @@ def iterate_fhir_tables(
             for name in ("Request", "Dispense", "Statement")
         },
     }
+    skipped_types = Counter[str]()
     for path in paths:
         reader = _FileReader(path, readers, TimeParser(path, context.options, context.offsets))
         frames = reader.iterate_frames(writer.update.directory)
         yield StandardTable(path, frames, reader.measure_progress, has_typed_numbers=True)
+        skipped_types += reader.skipped_types
         if count := reader.untimed_count:
             warnings.append(
                 f"{path}: {count:,} events are skipped, because they have no time and no encounter"
             )
+    if skipped_types:
+        counts = ", ".join(f"{count:,} {name!r}" for name, count in skipped_types.most_common(20))
+        warnings.append(f"resources of these types give no events: {counts}")
 
 
 class _FileReader:
@@ -66,7 +72,7 @@ class _FileReader:
         self._encounters: list[tuple[object, ...]] = []
         self._retracted_lines: dict[str, int] = {}
         """By key, the resources that were deleted, or are retracted without naming their events."""
-        self.untimed_count = 0
+        self.untimed_count, self.skipped_types = 0, Counter[str]()
 
     def measure_progress(self) -> tuple[int, int] | None:
         return self._file.measure_progress()
@@ -110,6 +116,8 @@ class _FileReader:
                     self.untimed_count += 1
             if events.ERROR_STATUS.encode() in content and not (subject and count < len(self._events)):
                 self._retracted_lines[key] = line
+        elif name not in ("", "Medication"):
+            self.skipped_types[name[:64]] += 1
 
     def _take_frame(self) -> pl.DataFrame:
         rows = pl.DataFrame(self._events, _EVENT_SCHEMA, orient="row")

@@ -64,9 +64,14 @@ def iterate_omop_tables(
 ) -> Iterator[StandardTable]:
     """Each table must be read before the next is requested."""
     names = ["person", "death", "visit_occurrence", "visit_detail", *RECORD_TABLES]
-    files = list_table_files(directory, [*names, "concept"])
+    files, similar_paths = list_table_files(directory, [*names, "concept"])
     if not any(files[name] for name in names):
         raise DataError(f"{directory} has no CSV or Parquet file of the OMOP tables {', '.join(names)}")
+    if similar_paths:
+        warnings.append(
+            f"{len(similar_paths):,} files such as {similar_paths[0]} are not read. A table's file is named "
+            "like measurement.csv, measurement_2.csv.gz or measurement/any.parquet"
+        )
     vocabulary = Vocabulary(writer, files["concept"], context.options)
     for name, path in ((key, path) for key in names for path in files[key]):
         reader = _create_reader(name, path, vocabulary, TimeParser(path, context.options, context.offsets))

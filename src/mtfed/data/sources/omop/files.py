@@ -15,21 +15,29 @@ from mtfed.data.sources.tables import SourceTable, open_source_table
 from mtfed.protocol.errors import DataError
 
 _SUFFIX = re.compile(r"(?:\.(?:snappy|zstd|gz))?\.(?:parquet|parq|pq)$|\.(?:csv|tsv|txt)(?:\.gz)?$")
-_SHARD_SUFFIX = r"(?:[-_. ]+(?:part|shard|chunk|of)|[-_. ]*\d+)*"
+_SHARD_SUFFIX = r"(?:[-_. ]+(?:part|shard|chunk|of)|[-_. ]?\d|[-_. ][a-z]{1,8}\d|(?<=\d)[a-z])*"
+_OTHER_TABLES = re.compile(r"observation_period|concept_(?:anc|class|rel|syn|meta)|concept_map|_ext\b")
 
 
-def list_table_files(directory: Path, tables: Sequence[str]) -> dict[str, list[Path]]:
-    """A file or its directory has the table's name, with any schema before and any number after it."""
-    pattern = re.compile(rf"(?:.*\.|(?:omop|cdm)_)?({'|'.join(tables)}){_SHARD_SUFFIX}")
+def list_table_files(directory: Path, tables: Sequence[str]) -> tuple[dict[str, list[Path]], list[Path]]:
+    """Return each table's files, and the other files whose name contains a table's.
+
+    A file or its directory has the table's name, with any schema before and any number after it.
+    """
+    names = re.compile("|".join(tables))
+    pattern = re.compile(rf"(?:.*\.|(?:omop|cdm)_)?({names.pattern}){_SHARD_SUFFIX}")
     files: dict[str, list[Path]] = {table: [] for table in tables}
+    similar_paths = []
     for path in sorted(directory.rglob("*")):
-        parts = path.relative_to(directory).parts
-        if any(part.startswith((".", "_")) for part in parts) or not _SUFFIX.search(path.name.lower()):
+        parts = [part.lower() for part in path.relative_to(directory).parts]
+        if any(part.startswith((".", "_")) for part in parts) or not (path.is_file() and path.stat().st_size):
             continue
-        matches = (pattern.fullmatch(_SUFFIX.sub("", part.lower())) for part in reversed(parts))
-        if (match := next(filter(None, matches), None)) and path.is_file() and path.stat().st_size:
+        matches = (pattern.fullmatch(_SUFFIX.sub("", part)) for part in reversed(parts))
+        if (match := next(filter(None, matches), None)) and _SUFFIX.search(parts[-1]):
             files[match[1]].append(path)
-    return files
+        elif names.search(name := "/".join(parts)) and not _OTHER_TABLES.search(name):
+            similar_paths.append(path)
+    return files, similar_paths
 
 
 @contextlib.contextmanager

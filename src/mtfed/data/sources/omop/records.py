@@ -101,7 +101,9 @@ def list_time_columns(prefix: str) -> list[str]:
 def select_time(prefix: str) -> pl.Expr:
     """By convention, a `datetime` at midnight has no time of day. `measurement_time` may have one."""
     date, time, clock = map(pl.col, list_time_columns(prefix))
-    has_clock = clock.is_not_null() & time.str.contains(r"00:00(?::00(?:\.0+)?)?$").fill_null(True)
+    has_clock = clock.is_not_null() & time.str.contains(r"^[^:]*(?:[T ]00:00(?::00(?:\.0+)?)?)?$").fill_null(
+        True
+    )
     return (
         pl.when(has_clock).then(join_date(pl.coalesce(date, time), clock)).otherwise(pl.coalesce(time, date))
     )
