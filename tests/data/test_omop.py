@@ -55,7 +55,7 @@ def write_compressed_shards_of_version_5_3(directory, name, table):
     table = table.rename(lambda column: column.replace("discharged_to", "discharge_to"))
     for index, part in enumerate(table.iter_slices(40)):
         (directory / f"{name}_{index:012}.csv.gz").write_bytes(gzip.compress(part.write_csv().encode()))
-    (directory / f"{name}_relationship.csv").write_text("other,columns\n")
+    (directory / "concept_relationship.csv").write_text("other,columns\n")
 
 
 def write_german_spreadsheets(directory, name, table):

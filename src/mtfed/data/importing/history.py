@@ -53,7 +53,7 @@ class ImportHistory:
         self._has_other_rows = False
 
     def observe_events(self, events: pl.DataFrame) -> None:
-        """Call it for all events before the first merge. A relative time, or one in the future, dates no export."""
+        """Call it for all events before the first merge. A relative or future time dates no export."""
         time, limit = pl.col("local_time"), datetime.now() + timedelta(days=1)
         times = (
             events.select(time, "time_kind").filter(time <= limit, pl.col("time_kind") != OFFSET).to_series()

@@ -1,6 +1,6 @@
 """The code of each OMOP concept. A directory keeps them, so that a nightly export needs no vocabulary."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import polars as pl
@@ -25,20 +25,21 @@ class Vocabulary:
         stored_path = writer.update.find_file(CONCEPTS_FILE)
         stored = read_table(stored_path, _SCHEMA) if stored_path else _SCHEMA.to_frame()
         common = pl.DataFrame([(*item, None) for item in COMMON_CONCEPTS.items()], _SCHEMA, orient="row")
-        table = pl.concat([stored, common, *(_read_concepts(path, options) for path in paths)])
-        self._table = table.sort("concept_id", maintain_order=True).filter(
-            pl.col("concept_id").ne_missing(pl.col("concept_id").shift())
-        )
         self._writer, self._stored_count = writer, stored.height
+        self._index_table(stored)
+        for frames in ([common], *(_iterate_concepts(path, options) for path in paths)):
+            added = pl.concat([stored.clear(), *map(self._select_new_concepts, frames)])
+            if added.height:
+                self._index_table(
+                    pl.concat([self._table, added.filter(pl.col("concept_id").is_first_distinct())])
+                )
         self._unknown_ids = pl.Series("concept_id", dtype=pl.Int64)
         self._used_unknown_codes: set[str] = set()
 
     def find_concepts(self, path: Path, cells: pl.Series) -> pl.DataFrame:
         """Return `_SCHEMA` for each of the `concept_id`s in `cells`. An unknown one has no code."""
         ids = parse_concept_ids(path, cells).replace(0, None).alias("concept_id")
-        distinct = ids.drop_nulls().unique()
-        indexes = self._table["concept_id"].search_sorted(distinct).clip(upper_bound=self._table.height - 1)
-        return ids.to_frame().join(self._table[indexes].unique(), "concept_id", "left", maintain_order="left")
+        return ids.to_frame().join(self._look_up(ids), "concept_id", "left", maintain_order="left")
 
     def find_event_codes(self, path: Path, cells: pl.Series) -> pl.Series:
         """An unknown concept is named by its `concept_id`. Concept 0 has no code."""
@@ -53,8 +54,8 @@ class Vocabulary:
         """Store the concepts after the last table, and return the warnings."""
         codes = UNKNOWN_PREFIX + self._unknown_ids.cast(pl.String)
         unknown = pl.DataFrame({"concept_id": self._unknown_ids, "code": codes, "answer": None}, _SCHEMA)
-        if (table := pl.concat([self._table, unknown.sort("concept_id")])).height > self._stored_count:
-            self._writer.extend_table(CONCEPTS_FILE, table, ["concept_id"])
+        if (added := pl.concat([self._table[self._stored_count :], unknown.sort("concept_id")])).height:
+            self._writer.extend_table(CONCEPTS_FILE, added, ["concept_id"])
         if not self._used_unknown_codes:
             return []
         return [
@@ -63,9 +64,23 @@ class Vocabulary:
             "share. For standard codes, import into a new directory with the vocabulary's CONCEPT table"
         ]
 
+    def _index_table(self, table: pl.DataFrame) -> None:
+        """A whole vocabulary has 10 million rows, so only their identifiers are sorted."""
+        self._table, self._order = table, table["concept_id"].arg_sort()
+        self._sorted_ids = table["concept_id"].gather(self._order)
 
-def _read_concepts(path: Path, options: ImportOptions) -> pl.DataFrame:
-    tables = [_SCHEMA.to_frame()]
+    def _look_up(self, ids: pl.Series) -> pl.DataFrame:
+        """Return the known concepts among `ids`, and some others."""
+        positions = self._sorted_ids.search_sorted(ids.drop_nulls().unique()).unique()
+        return self._table[self._order.gather(positions.filter(positions < self._table.height))]
+
+    def _select_new_concepts(self, concepts: pl.DataFrame) -> pl.DataFrame:
+        return concepts.join(
+            self._look_up(concepts["concept_id"]), "concept_id", "anti", maintain_order="left"
+        )
+
+
+def _iterate_concepts(path: Path, options: ImportOptions) -> Iterator[pl.DataFrame]:
     with open_omop_table(path, _REQUIRED_COLUMNS, options) as table:
         for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
             cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
@@ -74,5 +89,4 @@ def _read_concepts(path: Path, options: ImportOptions) -> pl.DataFrame:
                 code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
                 answer=pl.when(domain_id="Meas Value").then("concept_name"),
             )
-            tables.append(concepts.drop_nulls(["concept_id", "code"]))
-    return pl.concat(tables)
+            yield concepts.drop_nulls(["concept_id", "code"])
