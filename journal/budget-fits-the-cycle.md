@@ -23,6 +23,8 @@ Spreading alone took the mean AUROC from .716 to .588, because heads with an AUR
 With both, the evidence of three seeds rose from 0.6-11 to 7-198, where 4 is needed. But a label of pure noise then had evidence at ε = 8: the inflated variance had hidden that a head fits its subjects' sampling error, the more the less noise it has.
 That fit now counts as variance, up to 17-fold. With up to 33-fold, 27 heads without a signal had an evidence of at most 3.9 at ε = 3, 1.2 at 8 and 0.4 at 50, and a strong one only 6.5 at 50, so the factor was halved.
 
+The limits on a stay's summed errors also widened with the events, as if there were no budget. An hourly outcome at 12 sites of 150 subjects then ended at .44 to 1.48 times its observed risk, on six seeds. With the training rounds' limit, it ends at .90 to 1.15.
+
 ## The shares
 
 PhysioNet 2012 at 12 sites with ε = 3, with "small". The mean test AUROC of four tasks has a standard error of .004 to .013. The weights are those of a warm-up round, the lowest training round and a finishing round. All figures are measured.

@@ -241,7 +241,10 @@ def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_samp
         datasets = [create_rows(200, labels, seed=2 * seed + index) for index in range(2)]
         federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
         finish_cycle(federation)
-        assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
+        holdout = create_rows(3000, labels, seed=1000)
+        # The first sample's own mean is 2.3 standard errors off, and has a skill of -0.013.
+        offset = np.mean([rows.labels["days"] for rows in datasets]) - holdout.labels["days"].mean()
+        assert compute_skill(federation, "days", holdout) > -0.01 - offset**2 / holdout.labels["days"].var()
 
 
 def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regression(tmp_path, monkeypatch):

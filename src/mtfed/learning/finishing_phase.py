@@ -136,6 +136,7 @@ def _get_finishing(plan: RoundPlan, output: str) -> FinishingState:
         squared_error=state.squared_errors[output],
         event_count=directive.estimate_output_events(output),
         has_path=path is not None and path.round_count > DIRECTION_ROUND + 1,
+        is_noisy=get_task_name(output) in plan.budget_only_tasks,
     )
 
 

@@ -88,8 +88,12 @@ def start_finishing(
     squared_error: float,
     event_count: float,
     has_path: bool,
+    is_noisy: bool = False,
 ) -> FinishingState:
-    """Return the state with half of the head's scale, and with units from its training rounds."""
+    """Return the state with half of the head's scale, and with units from its training rounds.
+
+    `is_noisy` means that all of the task's sites have a privacy budget.
+    """
     mean, deviation = (
         head.output_mean,
         math.sqrt(head.output_variance + 0.01 * head.label_unit * head.label_unit),
@@ -107,11 +111,11 @@ def start_finishing(
         mean_error_limit=1.0,
         curvature_unit=min(4 * curvature, task_type.maximum_curvature),
     )
-    return _set_limits(state, task_type, head, event_count)
+    return _set_limits(state, task_type, head, event_count, is_noisy=is_noisy)
 
 
 def _set_limits(
-    state: FinishingState, task_type: TaskType, head: TaskState, event_count: float
+    state: FinishingState, task_type: TaskType, head: TaskState, event_count: float, *, is_noisy: bool
 ) -> FinishingState:
     """More events afford wider limits, which bias less against outliers and long stays."""
     root, row_ratio = math.sqrt(event_count), max(head.row_ratio, 1)
@@ -120,6 +124,8 @@ def _set_limits(
     if task_type.is_continuous:  # A long tail's clipped errors are far below its standard deviation of 1.
         tail_factor = min(max(1 / state.error_scale / state.error_scale, 1), _MAXIMUM_TAIL_FACTOR)
         mean_limit = min(max(0.35 * root, 2.5), 20) * tail_factor * row_gain * state.error_scale
+    elif is_noisy:  # The training rounds have balanced the noise against the clipped stays.
+        limit = mean_limit = min(max((head.unit_factor or 1) / row_gain, 1), row_ratio)
     else:  # No row's error exceeds 1.
         limit = min(max(limit, (head.unit_factor or 1) / row_gain), row_ratio)
         mean_limit = min(max(0.6 * root, 2.5), 20) * row_gain * state.error_scale
@@ -256,7 +262,7 @@ def advance_finishing(
     if state.path_limit and state.round_count <= _TRANSIENT_ROUND_COUNT:
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
-    return _set_limits(state, task_type, head, event_count)
+    return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
 
 
 def _estimate_variance_factor(
