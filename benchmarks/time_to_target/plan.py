@@ -7,7 +7,9 @@ from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import Workload
 from mtfed.simulation.network.link import Link
-from mtfed.simulation.synthetic.cohort import SyntheticCohort, compute_default_subject_count
+from mtfed.simulation.synthetic.cohort import SyntheticCohort
+from mtfed.simulation.synthetic.large_cohort import LargeCohort
+from mtfed.simulation.synthetic.synthesis import create_cohort
 from mtfed.site.configuration import Policy
 
 CrashPoint = tuple[Failpoint, int]
@@ -38,11 +40,8 @@ class Plan:
     def exchange_port(self) -> int:
         return self.replicas[0].port + PORT_COUNT
 
-    def create_cohort(self) -> SyntheticCohort:
-        return SyntheticCohort(self.variant, self.seed, self.site_count, self.get_subject_count())
-
-    def get_subject_count(self) -> int:
-        return self.subject_count or compute_default_subject_count(self.site_count)
+    def create_cohort(self) -> SyntheticCohort | LargeCohort:
+        return create_cohort(self.variant, self.seed, self.site_count, self.subject_count)
 
     def select_link(self, site_index: int) -> Link:
         """The link classes are the load generator's defaults, and are independent of the sites' sizes."""

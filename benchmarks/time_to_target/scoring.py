@@ -19,7 +19,7 @@ from mtfed.cli.output import print_line, print_table
 from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.runtime.concurrency import count_usable_cpus
-from mtfed.simulation.synthetic import synthesize_cohort
+from mtfed.simulation.synthetic import large_cohort, synthesize_cohort
 
 CONFIRMING_VERSION_COUNT = 10
 
@@ -58,7 +58,12 @@ def write_target(plan: Plan, cohort_directory: Path, path: Path) -> None:
         variant=plan.variant,
         subject_count=plan.subject_count,
     )
-    record_target(cohort_directory, DataVariation(), path, includes_linear=False)
+    if plan.variant == large_cohort.VARIANT_NAME:
+        from benchmarks.large_data.boosting import record_boosting_target  # Imports LightGBM.
+
+        record_boosting_target(cohort_directory, path, thread_count=count_usable_cpus())
+    else:
+        record_target(cohort_directory, DataVariation(), path, includes_linear=False)
 
 
 def find_target_version(curve: Sequence[Evaluation], target: Target) -> int | None:

@@ -26,8 +26,8 @@ from mtfed.data.labels.rows import (
     sort_rows,
 )
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, list_label_files, list_parquet_files
+from mtfed.data.meds.file_index import FileIndex
 from mtfed.data.meds.reader import MedsReader
-from mtfed.data.meds.subject_index import SubjectIndex
 from mtfed.data.rules.proposals import Survey
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
@@ -168,7 +168,7 @@ def _select_scored_subjects(
     is_decided = reader.stored_rules.proposed or all(spec.is_static is not UNSET for spec in features)
     if not is_decided or reader.count_events() <= 4 * INSPECTED_EVENT_COUNT:
         return reader
-    index = SubjectIndex.read_files(reader.directory, reader.event_files, hashes_content=False)
+    index = FileIndex.read_files(reader.directory, reader.event_files, hashes_content=False)
     subject_ids = pl.concat([rows.subject_ids, index.list_first_subjects(INSPECTED_EVENT_COUNT)])
     selection = index.select_subjects(subject_ids)
     return reader.copy(selection) if selection.event_count < reader.count_events() else reader

@@ -20,8 +20,8 @@ from mtfed.data.features.arrays import SiteDataset
 from mtfed.data.features.cache import CacheFile, open_cache, write_cache
 from mtfed.data.features.event_files import EventFiles
 from mtfed.data.meds import directory as layout
+from mtfed.data.meds.file_index import FileIndex, find_changed_subjects
 from mtfed.data.meds.reader import MedsReader
-from mtfed.data.meds.subject_index import SubjectIndex, find_changed_subjects
 from mtfed.data.preparation import add_proposals, complete_rules, prepare_directory
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import DataRules, Proposal
@@ -78,7 +78,7 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None, *, is_p
         if is_preview and reader.count_events() > _PREVIEW_FACTOR * INSPECTED_EVENT_COUNT:
             return _preview_site(source, reader)
     previous = _read_previous_load(source, reader, cache_directory)
-    index = SubjectIndex.read_files(
+    index = FileIndex.read_files(
         source.directory,
         reader.event_files,
         hashes_content=True,
@@ -103,7 +103,7 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None, *, is_p
 
 def _preview_site(source: SiteSource, reader: MedsReader) -> SiteDataset:
     """Return all rows, but inspect only the events of a sample of the subjects, and store nothing."""
-    index = SubjectIndex.read_files(source.directory, reader.event_files, hashes_content=False)
+    index = FileIndex.read_files(source.directory, reader.event_files, hashes_content=False)
     selection = index.select_subjects(index.list_first_subjects(INSPECTED_EVENT_COUNT))
     reader, survey = reader.copy(selection), None
     if not source.policy.isolates_subjects:
@@ -133,7 +133,7 @@ def _propose_rules(source: SiteSource, reader: MedsReader) -> Survey | None:
 def _update_cache(
     source: SiteSource,
     reader: MedsReader,
-    index: SubjectIndex,
+    index: FileIndex,
     previous: _PreviousLoad,
     cache_directory: Path,
 ) -> SiteDataset | None:
@@ -234,7 +234,7 @@ def _create_record(reader: MedsReader, updated_event_count: int, rule_warnings: 
 
 
 def _collect_tables(
-    index: SubjectIndex, row_hashes: pl.DataFrame, event_pass: EventPass
+    index: FileIndex, row_hashes: pl.DataFrame, event_pass: EventPass
 ) -> dict[str, pl.DataFrame]:
     tables = {"files": index.table, "rows": row_hashes, "timelines": pl.concat(event_pass.timeline_rows)}
     return tables | event_pass.profiler.get_tables()

@@ -9,6 +9,7 @@ from datetime import datetime
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import polars as pl
 import pyarrow as pa
 
@@ -65,7 +66,15 @@ class TimeZoneCheck:
         if times.dtype != pl.Date:
             has_zone = file.get_zone(times.name) is not None
             self.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
+        if times.dtype == TIME_TYPE and _is_in_range(times):  # The test is 15 times faster than clipping.
+            return times
         return (times if times.dtype == pl.Datetime("ns") else times.clip(*TIME_RANGE)).cast(TIME_TYPE)
+
+
+def _is_in_range(times: pl.Series) -> bool:
+    minimum, maximum = np.array(TIME_RANGE, "datetime64[us]").view(np.int64)
+    integers = times.to_physical()
+    return bool(minimum <= integers.min() and integers.max() <= maximum)
 
 
 class _DatasetMetadata(msgspec.Struct):

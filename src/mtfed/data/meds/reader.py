@@ -24,9 +24,9 @@ from mtfed.data.meds.events import (
     iterate_file_events,
     read_modifier_columns,
 )
+from mtfed.data.meds.file_index import Selection
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
-from mtfed.data.meds.subject_index import Selection
 from mtfed.data.pipeline import iterate_ahead
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules import calendar

@@ -93,6 +93,14 @@ class LargeCohort:
         )
         self._label_counts = allocate_labels(generator, self.site_sizes, Variant())
 
+    def write_site(self, sites_directory: Path, site_index: int) -> None:
+        for write_part in self.list_site_jobs(sites_directory, site_index):
+            write_part()
+
+    def write_test_set(self, directory: Path) -> None:
+        for write_part in self.list_test_jobs(directory):
+            write_part()
+
     def list_site_jobs(self, sites_directory: Path, site_index: int) -> list[Callable[[], None]]:
         size = int(self.site_sizes[site_index])
         fractions = dict(zip(TASK_NAMES, (self._label_counts[site_index] / size).tolist(), strict=True))

@@ -43,7 +43,7 @@ def synthesize_cohort(
     site_indexes = range(site_count) if site_indexes is None else site_indexes
     if (index := next((index for index in site_indexes if not 0 <= index < site_count), None)) is not None:
         raise ConfigurationError(f"site_indexes has {index}; the sites are 0 to {site_count - 1}")
-    cohort = _create_cohort(variant, seed, site_count, subject_count, code_count)
+    cohort = create_cohort(variant, seed, site_count, subject_count, code_count)
     thread_count = min(pl.thread_pool_size(), _MAXIMUM_THREAD_COUNT)
     with stage_output(output_directory) as directory, ThreadPoolExecutor(thread_count) as executor:
         calls: list[Callable[[], None]]
@@ -79,8 +79,8 @@ def parse_selection(text: str) -> tuple[list[int], bool]:
     return sorted(indexes), TEST_DIRECTORY in parts
 
 
-def _create_cohort(
-    variant: str, seed: int, site_count: int, subject_count: int | None, code_count: int | None
+def create_cohort(
+    variant: str, seed: int, site_count: int, subject_count: int | None, code_count: int | None = None
 ) -> SyntheticCohort | large_cohort.LargeCohort:
     if variant not in (names := [*VARIANTS, large_cohort.VARIANT_NAME]):
         raise ConfigurationError(f"variant is {variant!r}; it must be one of {', '.join(names)}")

@@ -31,7 +31,7 @@ class Selection:
 
 
 @dataclass(frozen=True)
-class SubjectIndex:
+class FileIndex:
     table: pl.DataFrame
     """One row of `_SCHEMA` for each subject of each file, or of each of its batches."""
     paths: dict[int, Path]
@@ -45,7 +45,7 @@ class SubjectIndex:
         *,
         hashes_content: bool,
         previous_table: pl.DataFrame | None = None,
-    ) -> "SubjectIndex":
+    ) -> "FileIndex":
         """Only the files that `previous_table` lacks are read."""
         files_by_key = {
             int(compute_files_fingerprint(directory, [file.path])[:16], 16): file for file in files

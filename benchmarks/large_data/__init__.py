@@ -1,0 +1,1 @@
+"""Benchmarks on the large variant of the synthetic cohort."""

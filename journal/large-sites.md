@@ -1,0 +1,77 @@
+# One site with a million stays
+
+**Problem.** Every change of the data made a site read all of its events again. At 1 million stays and 200 million events that was
+655 CPU seconds a night, on the one thread that a site has by default. `enroll`, `site export` and a prediction for one patient each
+did the same. An hourly task adds 48 million label rows, which were sorted once per task.
+
+The site is one of the large synthetic variant, as another tool's MEDS: 50,000 codes, 206 events a stay and six tasks. Figures are
+measured unless marked. Those in this file's tables come from a machine whose 32 cores had a load of 50 to 110, so CPU seconds are
+inflated, and only comparable within one table. docs/data.md has the current ones.
+
+## Rooflines (calculated)
+
+| Phase | What it cannot avoid | Bound, one core |
+|---|---|---|
+| First load | Decoding 1.4 GB of Parquet twice (for proposals, then features) at 60 ns an event, and writing 5.8 GB | 30 s |
+| Reload | The night's 1 million events of changed subjects, at the first load's rate | 2 s |
+| | Verifying the cache at 2 GB/s, and rewriting 1.9 GB of rows, as this format needs | 5 s |
+| One prediction | Importing PyTorch, and the subject IDs of the files | 5 s |
+| `site export` | Verifying the cache, and embedding 200,000 rows for each of six tasks | 20 s |
+
+## The unit of change
+
+| Option | Verdict |
+|---|---|
+| The import's list of changed subjects | Not built. `undo`, `remove` and other tools bypass it |
+| A cached segment for each event file | Not built. A night's 300 returning patients are in 280 of 2,000 files, which is 14% of all events (calculated). The inspection's tables by code would be stored and merged 2,000 times |
+| **A hash of each subject's rows, computed only for changed files** | The changed files are decoded, but only the changed subjects are interpreted |
+
+The event arrays were already indexed by subject, so they became append-only files, and the kernels did not change. A running
+site's memory map stays valid while `site check` appends. A subject also counts as changed if its prediction times change, because
+those decide about placeholder dates and about which version of a corrected result a row sees.
+
+A first version hashed each row with its file's schema. The first correction in a file adds a column, and so changed all of its
+subjects. A null now adds nothing to a hash.
+
+**Rules.** A proposal for a later batch, or for new codes only, leaves the cached events valid. Anything else rebuilds. The changed
+subjects never propose `time_codes`: over many nights, some sample would pass by chance.
+
+**Inspection.** Its tables by subject are replaced exactly. Those by code can only be added to, as the replaced rows are gone. So a
+refusal is always confirmed by a rebuild, and never depends on the cache's history. Inspecting only a sample was rejected for the
+running site, since a rare code in another unit would pass. It is used for `enroll`, after which `site check` and `site run` read
+everything, and for `predict`, which also inspects every scored subject.
+
+A site under 2 million events is always rebuilt. That takes seconds, and keeps its cache in one file.
+
+## Each change by itself
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Reading only the changed subjects | Reload after 1,000 new stays, CPU seconds | 646 | 57, under a profiler |
+| Counting empty rows by subject, cheaper listing and sorting of labels | The same | 57 | 32, without the profiler |
+| Decoding a text column's dictionary once | ns an event, in each of three passes | 172 | 123 |
+| Proposals count by sorted integers, not by hash tables of several keys | ns an event | 755 | 550 |
+| The inspection likewise, and no value statistics of codes without values | ns an event | 438 | 299 |
+| Those three together | First load, CPU seconds | 646 | 419 |
+| Spellings are indexed at the first code that needs them | A site of 400 stays with a schema of 50,000 codes, CPU seconds under a profiler | 9.3 | 6.9 |
+
+The first load is still 14 times its bound. No stage dominates any more: each is some tens of array operations of 5 to 20 ns an event.
+One fused kernel would be the next step, at the price of writing the reading rules twice. With several threads, reading, interpreting,
+inspecting and sorting now overlap.
+
+## What is not proportional to the new rows
+
+The labels are read whole at every reload, about 12 of the 32 seconds, and the rows are rewritten. Reading only the changed label files
+would still gather and write 48 million rows, and would save about 7 seconds (calculated), so it was not built. Thinning the hourly
+rows would save most of it, but changes each site's weight. Rounds do not need it: they draw subjects, and compute features only for
+the drawn rows.
+
+## Memory
+
+The mapped events count as resident once touched. They were released after every 64 rows, which made prediction fault on each
+row. Now they are released after 2,048 subjects, or about 1 GB.
+
+## The large variant
+
+Each 2,500 stays have their own random stream, so memory is constant, and any machine writes its own sites. One million stays take 157
+CPU seconds and 1.4 GB. Each logit is a function of the events so far, so `LargeCohort.draw_shard` also gives the best possible score.
