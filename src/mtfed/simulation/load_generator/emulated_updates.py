@@ -5,7 +5,6 @@ its own envelopes. A few sites send noise, so that the sum has a size that does 
 """
 
 import math
-import secrets
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,10 +17,10 @@ from mtfed.codec.residues import (
     count_zero_bits,
     pack_residues,
 )
-from mtfed.masking.envelopes import SegmentMask, create_mask, seal_envelopes
+from mtfed.masking.envelopes import SegmentMask, create_mask, create_seeds, seal_envelopes
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts, EncoderPart, MaskingTerms
+from mtfed.protocol.masking import ENCODER_SEGMENT, ClassCounts, EncoderPart, MaskingTerms
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.simulation.load_generator.workload import LoadSite
 from mtfed.updates.encoding import pack_update
@@ -95,7 +94,7 @@ class UpdateFactory:
     def _get_segment(self, codec: UpdateCodec, terms: MaskingTerms, name: str) -> _MaskedZeros:
         if self._terms is None or self._terms.round_number != terms.round_number:
             self._terms, self._segments = terms, {}
-            self._seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
+            self._seeds = create_seeds()
         if name not in self._segments:
             zeros = _create_zeros(codec.get_segment(name))
             mask = create_mask(
