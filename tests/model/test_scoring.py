@@ -130,6 +130,13 @@ def test_an_event_with_a_placeholder_date_is_ignored_with_a_warning(model):
         assert_frame_equal(model.score(events, NOW), model.score(events.head(1), NOW))
 
 
+def test_a_number_that_is_only_in_the_text_gives_a_warning(model):
+    events = create_events((1, LACTATE, 0.5), text_value=["<0.5"])
+    model.score(events, NOW)
+    with pytest.warns(DataWarning, match="2524-7.* needs numeric_value too"):
+        model.score(events.with_columns(numeric_value=pl.lit(None, pl.Float32)), NOW)
+
+
 @pytest.mark.parametrize(
     ("events", "time", "error", "message"),
     [

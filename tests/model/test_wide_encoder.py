@@ -91,6 +91,7 @@ def test_inference_matches_the_training_pass(encoder, precision, scale):
             measure_error(encoder.embed(features), expected)
             < (1 if scale == 1 else 5) * TOLERANCES[precision]
         )
+        assert measure_error(encoder.embed(features[:1]), expected[:1]) < 5 * TOLERANCES[precision]
 
 
 def test_inference_is_float32_after_a_round(encoder):

@@ -8,7 +8,7 @@ import typer
 
 from mtfed.cli.model import DeviceOption, EncoderOption
 from mtfed.cli.site.model import SharedOption
-from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
+from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.logs import configure_logging
 from mtfed.site.state import SiteState
@@ -53,7 +53,9 @@ def serve_model(
         )
     if tag is not None and (data_directory or permit_encoder or device != "auto"):
         raise ConfigurationError("with --tag, site.toml sets the data directory, the encoder and the device")
-    os.environ.setdefault("POLARS_MAX_THREADS", "1")  # One patient is too little work to share.
+    if tag is not None:
+        limit_threads(state_directory)
+    os.environ["POLARS_MAX_THREADS"] = "1"  # One patient is too little work to share.
     import uvloop
 
     from mtfed.serving.models import ExportSource, TagSource

@@ -1,6 +1,7 @@
 """Reading one patient's events from memory, by the rules that read a directory."""
 
 import functools
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -32,6 +33,7 @@ from mtfed.protocol.errors import DataError, DataMismatchError
 
 MAXIMUM_EVENT_COUNT = 1_000_000
 MODIFIER_COLUMN = "modifier"
+_NUMBER_PATTERN = re.compile(r"[<>≤≥=\s-]*\.?[0-9]")
 _DEFECT_TEXTS = {PLACEHOLDER: "a placeholder date", NO_TIME: "no time"}
 
 
@@ -145,8 +147,26 @@ class PatientReader:
             builder = self._builder.create_sibling(files)
             builder.add_events(selected)
             features = EventFeatures(builder.build_table(), subject_ids, times).gather_rows(slice(None))
-        ignored = versions.filter(has_code & ~is_feature) if (has_code & ~is_feature).any() else None
-        return Patient(row, features, events, [] if ignored is None else _describe_ignored_events(ignored))
+        is_ignored = has_code & ~is_feature
+        warnings = _describe_ignored_events(versions.filter(is_ignored)) if is_ignored.any() else []
+        return Patient(row, features, events, warnings + self._describe_unparsed_numbers(stored, selected))
+
+    def _describe_unparsed_numbers(self, stored: pl.DataFrame, events: pl.DataFrame) -> list[str]:
+        """Only an import turns a text such as `<0.5` into a number."""
+        is_number = Strings.from_frame(stored, "text_value").map_values(
+            lambda text: text is not None and _NUMBER_PATTERN.match(text) is not None
+        )
+        if not is_number.any() or not stored["numeric_value"].filter(is_number).has_nulls():
+            return []
+        specs = (
+            self._features[index]
+            for index in events.filter(pl.col("numeric_value").is_null())["code_index"].unique()
+        )
+        if not (codes := sorted(spec.code for spec in specs if spec.mean is not None)):
+            return []
+        return [
+            f"events of {format_codes(codes)} have no value; a number in text_value needs numeric_value too"
+        ]
 
     def _create_read_rules(self, zone: str | None, has_offsets: bool) -> ReadRules:
         rules = add_zone_facts(self._rules, [zone] if zone else [], has_offsets=has_offsets)

@@ -34,11 +34,18 @@ class GatedBlock:
     allows_bfloat16: bool
 
     def compute_output(self, hidden: Tensor) -> Tensor:
+        if not self.adapters and len(hidden) == 1:
+            return self._compute_row(hidden[0])[None]
         if not self.adapters:
             return self.run_pass(hidden, hidden[:, :0])[0]
         changes = functional.linear(hidden, self.adapters[0].buckets)
         output, unit_buckets = _BlockFunction.apply(self, hidden, changes)  # type: ignore[no-untyped-call]
         return torch.addmm(output, unit_buckets, self.adapters[1].buckets)
+
+    def _compute_row(self, hidden: Tensor) -> Tensor:
+        """One row is limited by reading the matrices, which threads share only if they are whole."""
+        gates, values = torch.mv(self.expansion, hidden).view(-1, 2, CHUNK_GATE_COUNT).unbind(1)
+        return ((gates + self.biases).tanh() * values).flatten() @ self.projection
 
     def run_pass(self, hidden: Tensor, changes: Tensor, *gradients: Tensor) -> tuple[Tensor, Tensor]:
         """Return the frozen projection's output and the units' buckets.
