@@ -23,6 +23,7 @@ from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import take_batch
 from mtfed.storage.tls import create_client_context
 from tests.coordinator.clusters import apply_settings
+from tests.coordinator.counting_statuses import STATUS_MESSAGE
 from tests.coordinator.failing_settings_write import ERROR_MESSAGE
 from tests.coordinator.request_backlog import MARKER_NAME
 from tests.site.federation import wait_until
@@ -146,6 +147,22 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     assert errors == ["a federation has at most 8000 sites"] * 3
     await cluster.admin.invite_site("hospital-0")
     assert len((await cluster.admin.get_status()).sites) == 8000
+
+
+async def test_a_large_status_has_pages_and_is_cached_only_until_the_next_command(start_cluster):
+    cluster = await start_cluster(
+        options=ClusterOptions(replica_modules=["tests.coordinator.counting_statuses"])
+    )
+    site_ids = [f"hospital-{index:04}" for index in range(2000)]
+    await cluster.admin.invite_sites(site_ids)
+    pages = await asyncio.gather(
+        *(cluster.admin.get_status(first_site_index=index, site_count=90) for index in range(0, 2000, 90))
+    )
+    assert [site.site_id for page in pages for site in page.sites] == site_ids
+    assert {page.site_count for page in pages} == {2000}
+    assert 0 < cluster.replicas["replica-1"].log_path.read_text().count(STATUS_MESSAGE) < len(pages) / 2
+    await cluster.admin.revoke_site(site_ids[0])
+    assert (await cluster.admin.get_status(site_count=1)).sites[0].state == "revoked"
 
 
 @pytest.mark.parametrize(

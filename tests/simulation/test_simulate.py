@@ -1,5 +1,7 @@
 """`mtfed simulate` and `mtfed demo`, as commands."""
 
+from mtfed.simulation.runner import run_simulation
+from mtfed.simulation.scenario import Scenario
 import json
 import os
 import shutil
@@ -187,3 +189,14 @@ def test_every_process_dies_with_the_simulator(signal_number, small_cohort, tmp_
         descendants = [
             process for process in psutil.wait_procs(descendants, timeout=0.1)[1] if is_alive(process)
         ]
+
+
+async def test_sites_that_share_their_models_train_the_same_versions(tmp_path):
+    model_hashes = []
+    for shares_models in (False, True):
+        scenario = Scenario(site_count=3, replica_count=1, round_count=3, shares_models=shares_models)
+        await run_simulation(scenario, directory := tmp_path / str(shares_models))
+        paths = sorted(directory.glob("run/sites/*/state/models/snapshot/3-*"))
+        model_hashes.append({path.name for path in paths})
+        assert len({path.stat().st_ino for path in paths}) == (1 if shares_models else 3)
+    assert model_hashes[0] == model_hashes[1]

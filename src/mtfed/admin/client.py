@@ -106,8 +106,12 @@ class AdminClient(Archive):
     async def __aexit__(self, *exception_info: object) -> None:
         await self._session.close()
 
-    async def get_status(self) -> admin_api.ClusterStatus:
-        return await self.call_endpoint(admin_api.GET_STATUS, Empty())
+    async def get_status(
+        self, *, first_site_index: int = 0, site_count: int | None = None
+    ) -> admin_api.ClusterStatus:
+        """Return the status, with `site_count` of its sites or all."""
+        request = admin_api.StatusRequest(first_site_index=first_site_index, site_count=site_count)
+        return await self.call_endpoint(admin_api.GET_STATUS, request)
 
     async def invite_site(self, site_id: str) -> Invitation:
         return (await self.invite_sites([site_id]))[0]
@@ -152,7 +156,9 @@ class AdminClient(Archive):
     async def revoke_site(self, site_id: str, *, forgets: bool = False) -> None:
         """The record precedes the command, so that a restore undoes no revocation of unknown outcome."""
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id), forgets=forgets)
-        revocation = Revocation(site_id=site_id, round_number=(await self.get_status()).last_round_number)
+        revocation = Revocation(
+            site_id=site_id, round_number=(await self.get_status(site_count=0)).last_round_number
+        )
         try:
             restore_record = record_pending_revocation(self.directory, revocation, forgets=forgets)
         except StorageError as error:
@@ -238,7 +244,7 @@ class AdminClient(Archive):
         )
 
     async def get_latest(self) -> VersionRecord:
-        return (await self.get_status()).latest
+        return (await self.get_status(site_count=0)).latest
 
     async def list_site_ids(self) -> list[str]:
         return [site.site_id for site in (await self.get_status()).sites]
@@ -303,7 +309,7 @@ class AdminClient(Archive):
 
     async def list_retained_versions(self, records: Sequence[VersionRecord]) -> list[int]:
         """They are the last `retained_round_count` of this epoch, or fewer just after that was raised."""
-        status, versions = await self.get_status(), list[int]()
+        status, versions = await self.get_status(site_count=0), list[int]()
         count = status.settings.retained_round_count
         for record in reversed(records):
             if record.version <= status.latest.version - count or record.epoch != status.epoch:
@@ -316,7 +322,7 @@ class AdminClient(Archive):
 
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """The payloads of the latest version are always retained, unless it predates a restore."""
-        status = await self.get_status()
+        status = await self.get_status(site_count=0)
         keys = map(get_update_key, (await self.read_manifest(status.latest)).input_receipts)
         missing_keys = [key for key in keys if key not in verified_keys and await self.find_blob(key) is None]
         is_retained = status.latest.epoch == status.epoch and await self.get_latest() == status.latest

@@ -201,6 +201,14 @@ class DrainRequest(Struct, frozen=True, kw_only=True):
     """That of the replica that receives the request."""
 
 
+class StatusRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """It selects a page of `ClusterStatus.sites`, which are sorted by ID. Other fields cover all sites."""
+
+    first_site_index: Count = 0
+    site_count: Count | None = None
+    """None selects all later sites."""
+
+
 class ClusterStatus(Struct, frozen=True, kw_only=True):
     name: str
     epoch: PositiveCount
@@ -211,6 +219,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     last_round_number: Count
     current_round: RoundStatus | None
     sites: tuple[SiteStatus, ...]
+    site_count: Count = 0
+    """That of the federation, of which `sites` can be a page."""
     replicas: tuple[ReplicaStatus, ...]
     seconds_to_next_round: float | None = None
     """None during a round, and if no round is scheduled."""
@@ -250,7 +260,7 @@ APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest, role=R
 EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty, role=Role.OPERATOR)
 """Withdraws the label counts of the members that cannot take part, until they register again."""
 DRAIN = AdminEndpoint("/v1/admin/drain", DrainRequest, Empty, role=Role.OPERATOR)
-GET_STATUS = AdminEndpoint("/v1/admin/status", Empty, ClusterStatus, role=Role.VIEWER)
+GET_STATUS = AdminEndpoint("/v1/admin/status", StatusRequest, ClusterStatus, role=Role.VIEWER)
 LIST_ROUNDS = AdminEndpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse, role=Role.VIEWER)
 LIST_VERSIONS = AdminEndpoint(
     "/v1/admin/versions", SITE_LIST_VERSIONS.request_type, SITE_LIST_VERSIONS.response_type, role=Role.VIEWER

@@ -47,6 +47,8 @@ class ClusterOptions:
     """Routes the replicas' traffic through the simulator, which partitions need. It costs CPU time."""
     emulates_disk: bool = False
     """Journals the replicas' flushes, which power loss and full or slow disks need. It costs CPU time."""
+    shares_models: bool = False
+    """See `Scenario`."""
     replica_cpus: Sequence[tuple[int, ...]] = ()
     """The CPUs to which each replica is confined. It needs Linux."""
     replica_modules: Sequence[str] = ()
@@ -121,6 +123,7 @@ class LocalCluster:
                 allowed_ports=frozenset({*api_ports, urlsplit(options.proxy_url).port or 0}),
                 training_seconds=options.training_seconds,
                 policy=options.policy,
+                shares_models=self._options.shares_models,
             )
             self.sites[name] = Site(self._site_launcher, arguments)
 

@@ -79,6 +79,7 @@ class _Run:
         scenario, directory = self._scenario, self._workspace.run_directory
         cluster_options = replace(
             self._options.cluster,
+            shares_models=scenario.shares_models,
             has_relays=scenario.has_replica_fault(FaultKind.PARTITION),
             emulates_disk=scenario.has_replica_fault(
                 FaultKind.POWER_LOSS, FaultKind.FULL_DISK, FaultKind.SLOW_DISK

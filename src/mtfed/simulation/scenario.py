@@ -68,6 +68,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     """Overrides keys of federation.toml."""
     policy: Policy = Policy()
     """The [policy] of every site's site.toml."""
+    shares_models: bool = False
+    """The sites share their models' memory and files, and take turns to train. See `shared_models`."""
     sites: tuple[SiteClass, ...] = ()
     faults: tuple[Fault, ...] = ()
     random_faults: RandomFaults = RandomFaults()

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.admin_access import AdminAccess
@@ -136,8 +137,9 @@ class AdminRoutes:
         self._monitor.require_known_absence(site_ids)
         return changes.exclude_sites(view, site_ids)
 
-    async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
-        return await self._status.get_cluster_status()
+    async def _get_status(self, request: admin_api.StatusRequest) -> admin_api.ClusterStatus:
+        status = await self._status.get_cluster_status()
+        return replace(status, sites=status.sites[request.first_site_index :][: request.site_count])
 
     async def _list_rounds(self, request: admin_api.RoundsRequest) -> admin_api.RoundsResponse:
         results = await self._history.list_results(request.first_round, request.round_count)

@@ -5,8 +5,12 @@ import contextlib
 import dataclasses
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NoReturn
+
+from async_lru import alru_cache
+from msgspec.structs import replace
 
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import (
@@ -35,10 +39,13 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
+from mtfed.storage.records import LAST_COMMAND_KEY, ROUND_KEY, RoundRecord, RoundState, SettingsRecord
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
+_CACHED_SITE_COUNT = 500
+_CACHE_SECONDS = 0.25
+"""For each `_CACHED_SITE_COUNT` sites. It is about ten times what their status takes."""
 _DISCARDED_MIGRATION_ALERT = (
     "the change of the model was discarded: its step or its base was lost. Repeat `mtfed admin apply`"
 )
@@ -54,14 +61,26 @@ class StatusReporter:
     _health: ReplicaHealth
     _alerts: Alerts
 
-    async def get_cluster_status(self) -> ClusterStatus:
-        with self._health.translate_store_errors():
-            return await self._read_cluster_status()
+    def __post_init__(self) -> None:
+        self._read_cached_status = alru_cache(maxsize=1)(self._read_cluster_status)
 
-    async def _read_cluster_status(self) -> ClusterStatus:
+    async def get_cluster_status(self) -> ClusterStatus:
+        """It has every earlier command, registration and step of a round.
+
+        A large federation's status takes long to compute, so its sites' activity can be some seconds old.
+        """
         view = self._view
-        replicas = await self.list_replicas()
-        await view.synchronize_revision()
+        with self._health.translate_store_errors():
+            replicas = await self.list_replicas()
+            await view.synchronize_revision()
+            lifetime_seconds = len(view.sites) // _CACHED_SITE_COUNT * _CACHE_SECONDS
+            period = time.monotonic() // lifetime_seconds if lifetime_seconds else time.monotonic()
+            revisions = (view.changed_revision, *view.get_conditions(ROUND_KEY, LAST_COMMAND_KEY).values())
+            return _add_replicas(await self._read_cached_status(period, revisions), replicas)
+
+    async def _read_cluster_status(self, *_: object) -> ClusterStatus:
+        """The arguments are only the cache's key."""
+        view = self._view
         record = view.round
         manifest = await self._history.get_manifest(record.latest)
         commit_times = {
@@ -107,9 +126,6 @@ class StatusReporter:
                     is_masked=is_masked,
                 )
             stall = stall or describe_refusals(refused_round_count, refusal_reason)
-        for replica in replicas:
-            if replica.is_leader and replica.has_round_failure:
-                stall = f"training is stalled: the leader {replica.address.name} cannot advance the round"
         return ClusterStatus(
             name=self._history.definition.name,
             epoch=view.federation.epoch,
@@ -120,8 +136,9 @@ class StatusReporter:
             last_round_number=record.round_number,
             current_round=current_round,
             sites=sites,
+            site_count=len(sites),
             tasks=tasks,
-            replicas=tuple(replicas),
+            replicas=(),
             seconds_to_next_round=seconds_to_next_round,
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
@@ -202,6 +219,15 @@ class StatusReporter:
             )
         except UnavailableError:
             return ReplicaStatus(address=address, state="unreachable", is_leader=False)
+
+
+def _add_replicas(status: ClusterStatus, replicas: Sequence[ReplicaStatus]) -> ClusterStatus:
+    """A leader's failure replaces any other cause of a stall, which is the first alert."""
+    for replica in replicas:
+        if replica.is_leader and replica.has_round_failure:
+            stall = f"training is stalled: the leader {replica.address.name} cannot advance the round"
+            status = replace(status, is_stalled=True, alerts=(stall, *status.alerts[status.is_stalled :]))
+    return replace(status, replicas=tuple(replicas))
 
 
 def _describe_cycle(state: LearnerState, settings: SettingsRecord) -> CycleStatus | None:

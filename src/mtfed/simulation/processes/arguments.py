@@ -23,6 +23,7 @@ class SiteArguments(Struct, frozen=True, kw_only=True):
     allowed_ports: frozenset[int]
     training_seconds: float
     policy: Policy
+    shares_models: bool = False
 
     @property
     def state_directory(self) -> Path:

@@ -21,6 +21,7 @@ from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import emulate_clock, record_steps
+from mtfed.simulation.processes.shared_models import share_models
 from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
@@ -51,6 +52,8 @@ def run_process(argument: bytes) -> None:
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
     )
     emulate_clock(site.control)
+    if site.shares_models:
+        share_models(site.control, progress.report_progress)
     asyncio.run(run_site(site.state_directory, progress=progress, has_paired_noise=True))
 
 
