@@ -53,7 +53,7 @@ def describe_federation(
         last_finished_round=1,
     )
     return sites, describe_task(
-        "rare", settings, manifest, sites, records, quorum=4, changed_at=None, now=NOW
+        "rare", settings, manifest, sites, records, cycle=None, quorum=4, changed_at=None, now=NOW
     )
 
 
@@ -175,7 +175,15 @@ def test_sites_that_have_not_accepted_a_restore_are_not_said_to_rejoin_by_themse
     sites = [replace(site, outcome="declined", decline_reason=reason) for site in sites]
     federation = Federation(Settings(tasks=TASKS), dict.fromkeys(SITES, SITE.label_counts))
     advice = describe_task(
-        "rare", federation.settings, federation.manifest, sites, SITES, quorum=4, changed_at=None, now=NOW
+        "rare",
+        federation.settings,
+        federation.manifest,
+        sites,
+        SITES,
+        cycle=None,
+        quorum=4,
+        changed_at=None,
+        now=NOW,
     ).advice
     assert "mtfed site accept-epoch" in advice and "by itself" not in advice
     assert "mtfed site accept-epoch" in describe_shortage(sites, 3)

@@ -13,11 +13,12 @@ import psutil
 import pytest
 
 from mtfed.admin.audit import audit_federation
-from mtfed.coordinator.api.listeners import accept_connection, bind_listeners, start_listening
+from mtfed.coordinator.api.listeners import has_peer_closed
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.protocol.cluster import BlobKind
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
+from mtfed.site.client import connect_site
 from mtfed.storage.records import get_update_key
 from tests.admin.commands import are_replicas_ready, wait_for_status
 from tests.coordinator.clusters import apply_settings, get_replica_blob_path, list_blob_paths
@@ -56,16 +57,16 @@ async def test_a_burst_of_handshakes_does_not_change_the_leader(start_cluster):
     assert count_elections(cluster) == election_count
 
 
-def test_a_connection_whose_client_has_given_up_gets_no_handshake():
-    with bind_listeners("127.0.0.1", 0) as (listener,):
-        start_listening([listener])
-        with socket.create_connection(listener.getsockname()) as abandoned:
-            abandoned.sendall(b"hello")
-        with (
-            socket.create_connection(listener.getsockname()) as waiting,
-            accept_connection(listener) as accepted,
-        ):
-            assert accepted.getpeername() == waiting.getsockname()
+def test_a_client_that_has_given_up_is_recognized_before_its_handshake():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+        listener.accept()[0] as connection,
+    ):
+        client.sendall(b"hello")
+        assert not has_peer_closed(connection)
+        client.close()
+        assert has_peer_closed(connection)
 
 
 async def test_a_round_awaits_the_sites_whose_requests_a_frontend_delays(start_cluster):
@@ -86,6 +87,10 @@ async def test_a_round_awaits_the_sites_whose_requests_a_frontend_delays(start_c
         process.resume()
     await cluster.wait_for_version(3)
     assert (cluster.last_round, cluster.rounds[3].update_count) == (3, 3)
+    async with connect_site(cluster.sites["site-000"].state) as client:
+        await client.poll_coordinator(handled_round=0)
+        await client.get_federation()
+        assert client.timeout_seconds >= 8, "the sites wait longer for a replica that was overloaded"
 
 
 async def test_a_backlog_of_uploads_delays_neither_short_requests_nor_other_tasks():

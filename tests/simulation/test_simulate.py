@@ -1,7 +1,5 @@
 """`mtfed simulate` and `mtfed demo`, as commands."""
 
-from mtfed.simulation.runner import run_simulation
-from mtfed.simulation.scenario import Scenario
 import json
 import os
 import shutil
@@ -14,6 +12,8 @@ import pytest
 
 from mtfed.model.inference.export import load_export
 from mtfed.simulation.history.events import Start, read_history
+from mtfed.simulation.runner import run_simulation
+from mtfed.simulation.scenario import Scenario
 from tests.admin.federation import write_federation
 from tests.site.federation import write_dataset
 from tests.support.system import is_alive

@@ -276,6 +276,8 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     tags: dict[Name, Count] = {}
     """The version of each tag."""
     trust_generation: Count = 0
+    minimum_timeout_seconds: NonNegative = 0.0
+    """Above 0 while the replica has lately been overloaded."""
     masking: MaskingTerms | None = None
     """Those of the unfinished round, if they name the caller as a key holder."""
     excluded_tasks: ExcludedTasks = {}

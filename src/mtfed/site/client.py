@@ -49,7 +49,7 @@ from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read
 
 _BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
-_PROBE_STAGGER_SECONDS = 0.25
+_PROBE_STAGGER_FRACTION = 1 / 16
 _FAILBACK_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _IDLE_SEGMENT_SIZE = 128 * 1024
@@ -82,6 +82,7 @@ class SiteClient(Failover):
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
         self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
+        self.minimum_timeout_seconds = _BASE_TIMEOUT_SECONDS
         self._segment_size = self._maximum_segment_size = 2**62
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
         self.on_transfer_progress: Callable[[], None] = lambda: None
@@ -196,6 +197,9 @@ class SiteClient(Failover):
             uplink_kilobits_per_second=self.link.kilobits_per_second,
         )
         response = await self.call_endpoint(site_api.POLL, request, wait_seconds=wait_seconds)
+        requested_seconds = min(response.minimum_timeout_seconds, _MAXIMUM_TIMEOUT_SECONDS)
+        self.minimum_timeout_seconds = max(requested_seconds, _BASE_TIMEOUT_SECONDS)
+        self.timeout_seconds = max(self.timeout_seconds, self.minimum_timeout_seconds)
         if terms := response.assignment.masking if response.assignment else response.masking:
             self.on_masking_terms(terms)
         if response.expected_idle_seconds is not None:
@@ -322,9 +326,10 @@ class SiteClient(Failover):
         if self._is_idle is not None:
             await self._is_idle.wait()
         self.urls, self.url = self._parent.urls, self._parent.url
+        self.timeout_seconds = max(self.timeout_seconds, self._parent.minimum_timeout_seconds)
         result = await super().retry_operation(operation)
         self.connection_error = None
-        self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
+        self.timeout_seconds = max(self.minimum_timeout_seconds, 0.8 * self.timeout_seconds)
         return result
 
     async def leave_replica(self, url: str, error: Exception) -> None:
@@ -338,9 +343,12 @@ class SiteClient(Failover):
         await super().leave_replica(url, error)
 
     async def _find_answering_replica(self, urls: Sequence[str]) -> str | None:
+        # One timeout has doubled it. Any more are a sign of overload, which each further probe would add to.
+        timeout_seconds = max(self.timeout_seconds / 2, _BASE_TIMEOUT_SECONDS)
+
         async def probe_after_delay(index: int, url: str) -> str:
-            await asyncio.sleep(index * _PROBE_STAGGER_SECONDS)
-            await self.probe_replica(url, _BASE_TIMEOUT_SECONDS)
+            await asyncio.sleep(index * _PROBE_STAGGER_FRACTION * timeout_seconds)
+            await self.probe_replica(url, timeout_seconds)
             return url
 
         probes = [asyncio.create_task(probe_after_delay(index, url)) for index, url in enumerate(urls)]

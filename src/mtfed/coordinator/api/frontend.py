@@ -37,8 +37,9 @@ from mtfed.coordinator.api.frontend_messages import (
     Start,
     Stop,
 )
-from mtfed.coordinator.api.listeners import accept_connection, wait_until_readable
+from mtfed.coordinator.api.listeners import has_peer_closed, wait_until_readable
 from mtfed.coordinator.processes.channel import Channel
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.endpoint import PROTOCOL_HEADER
 from mtfed.protocol.errors import ConfigurationError, MtfedError
@@ -82,6 +83,7 @@ class _Frontend(web.Server):
         self._tasks: set[asyncio.Task[None]] = set()
         """They accept connections and complete handshakes. There are none before `Start` and after `Stop`."""
         self._backlog_start_times: dict[socket.socket, float] = {}
+        self._handshakes = AdmissionQueue(turns_per_iteration=1)
         self._ids = itertools.count()
         self._connection_ids: dict[web.RequestHandler, int] = {}
         self._responses: dict[int, asyncio.Future[SiteResponse]] = {}
@@ -95,12 +97,16 @@ class _Frontend(web.Server):
             case SiteKey():
                 self._site_keys[message.site_id] = message.public_key
             case Ping():
-                now = time.monotonic()
-                self._send_message(Pong(now - min(self._backlog_start_times.values(), default=now)))
+                self._send_message(Pong(self._get_backlog_seconds()))
             case Start():
                 self._start_serving(message)
             case Stop():
                 self.stop_serving()
+
+    def _get_backlog_seconds(self) -> float:
+        now = time.monotonic()
+        seconds = now - min(self._backlog_start_times.values(), default=now)
+        return max(seconds, self._handshakes.get_longest_wait_seconds())
 
     def _start_serving(self, start: Start) -> None:
         try:
@@ -128,21 +134,20 @@ class _Frontend(web.Server):
         return tasks
 
     async def _accept_connections(self, listener: socket.socket) -> NoReturn:
-        """One handshake starts in each iteration. The others wait in the kernel, for any frontend."""
+        """A frontend that has a handshake to do leaves new connections in the kernel, for any frontend."""
         while True:
             try:
-                connection = accept_connection(listener)
+                connection, _ = listener.accept()
+            except BlockingIOError:
+                self._backlog_start_times.pop(listener, None)
+                await wait_until_readable(listener)
             except OSError as error:
                 _logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
-                continue
-            if connection is None:
-                self._backlog_start_times.pop(listener, None)
-                await wait_until_readable(listener)
             else:
                 self._backlog_start_times.setdefault(listener, time.monotonic())
                 self._start_handshake(connection)
-                await asyncio.sleep(0)
+                await self._handshakes.wait_for_turn()
 
     def _start_handshake(self, connection: socket.socket) -> None:
         def end_handshake(task: asyncio.Task[None]) -> None:
@@ -154,8 +159,18 @@ class _Frontend(web.Server):
         task.add_done_callback(end_handshake)
 
     async def _complete_handshake(self, connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
+        """Handshakes take turns, so the established connections never time out behind them."""
+        try:
+            connection.setblocking(False)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            async with asyncio.timeout(serving.STALL_TIMEOUT_SECONDS):
+                await wait_until_readable(connection)
+            await self._handshakes.wait_for_turn()
+            if has_peer_closed(connection):
+                raise ConnectionResetError("the client has timed out")
             await asyncio.get_running_loop().connect_accepted_socket(self, connection, ssl=self._context)
+        except OSError:
+            connection.close()
 
     def connection_lost(self, handler: web.RequestHandler, exc: BaseException | None = None) -> None:
         super().connection_lost(handler, exc)

@@ -47,7 +47,7 @@ class DownloadEnded(_Message, frozen=True):
 
 class Pong(_Message, frozen=True):
     backlog_seconds: float
-    """For how long connections have been waiting to be accepted, without a break."""
+    """For how long connections have been waiting for a handshake, without a break."""
 
 
 class Ping(_Message, frozen=True):

@@ -54,26 +54,17 @@ def _translate_errors(host: str, port: int) -> Iterator[None]:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
 
-def accept_connection(listener: socket.socket) -> socket.socket | None:
-    """Return the next connection whose client still waits. One that has timed out costs no handshake."""
-    while True:
-        try:
-            connection, _ = listener.accept()
-        except BlockingIOError:
-            return None
-        events = select.poll()
-        events.register(connection, _PEER_CLOSED_EVENT)
-        if not events.poll(0):
-            with contextlib.suppress(OSError):  # macOS refuses it after a reset.
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            return connection
-        connection.close()
+def has_peer_closed(connection: socket.socket) -> bool:
+    """Whether the client has given up, although its bytes are still unread."""
+    events = select.poll()
+    events.register(connection, _PEER_CLOSED_EVENT)
+    return bool(events.poll(0))
 
 
-async def wait_until_readable(listener: socket.socket) -> None:
-    """`sock_accept` would leak a connection that arrives while it is cancelled."""
+async def wait_until_readable(endpoint: socket.socket) -> None:
+    """Unlike `sock_accept` and `sock_recv`, it takes nothing from `endpoint`."""
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor := listener.fileno(), is_readable.set)
+    loop.add_reader(descriptor := endpoint.fileno(), is_readable.set)
     try:
         await is_readable.wait()
     finally:

@@ -116,6 +116,7 @@ class Polling:
             checked_tasks=registered.checked_tasks,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
+            minimum_timeout_seconds=self._admission.site_timeout.get_seconds(time.monotonic()),
             trust_generation=view.trust.generation,
             expected_idle_seconds=self._get_expected_idle_seconds(),
             catch_up_seconds=federation.deadline_seconds if federation.pace == "fixed" else 0.0,

@@ -90,7 +90,7 @@ class StatusReporter:
         plan = await self._history.find_plan(record)
         refused_round_count, refusal_reason = await self._history.describe_refusals(record)
         context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
-        settings = view.settings
+        settings, state = view.settings, read_state(manifest)
         members, is_masked = view.select_members()
         sites = self._describe_sites(record, manifest, plan)
         quorums = view.compute_next_quorums()
@@ -102,6 +102,7 @@ class StatusReporter:
                 manifest,
                 sites,
                 view.sites,
+                cycle=state.cycle,
                 quorum=quorum,
                 changed_at=commit_times.get(task),
                 now=time.time(),
@@ -144,9 +145,7 @@ class StatusReporter:
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=round_logic.get_required_site_count(record, settings, is_masked=is_masked),
-            cycle=_describe_cycle(
-                get_state(plan) if current_round and plan else read_state(manifest), settings
-            ),
+            cycle=_describe_cycle(get_state(plan) if current_round and plan else state, settings),
             retraining_count=settings.retraining_count or 0,
             removed_tasks=settings.removed_tasks,
             is_stalled=stall is not None,

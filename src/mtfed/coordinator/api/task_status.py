@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import list_recoveries
-from mtfed.learning.state import read_state
+from mtfed.learning.state import Cycle
 from mtfed.learning.triggers import get_retry_version
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
@@ -43,12 +43,13 @@ def describe_task(
     sites: Sequence[SiteStatus],
     records: Mapping[str, SiteRecord],
     *,
+    cycle: Cycle | None,
     quorum: int,
     changed_at: float | None,
     now: float,
     unchecked_sites: Sequence[str] = (),
 ) -> TaskStatus:
-    """`manifest` is that of the latest version, `quorum` that of the next round, and `now` a Unix time."""
+    """`manifest` and `cycle` are the latest version's, `quorum` the next round's, and `now` a Unix time."""
     head = manifest.heads.get(task) or HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
     members = [site for site in sites if task in site.label_counts]
     # A site whose outcome is unknown may be reconnecting.
@@ -94,7 +95,9 @@ def describe_task(
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
     elif task in manifest.heads:
-        advice = _describe_deferral(manifest, task) or (_NO_EVIDENCE_ADVICE if head.lacks_evidence else None)
+        advice = _describe_deferral(manifest, cycle, task) or (
+            _NO_EVIDENCE_ADVICE if head.lacks_evidence else None
+        )
     return TaskStatus(
         state=head.state,
         changed_version=head.changed_version,
@@ -115,9 +118,8 @@ def list_deferral_alerts(tasks: Mapping[str, TaskStatus]) -> list[str]:
     ]
 
 
-def _describe_deferral(manifest: Manifest, task: str) -> str | None:
+def _describe_deferral(manifest: Manifest, cycle: Cycle | None, task: str) -> str | None:
     """An incomplete encoder has an alert of its own."""
-    cycle = read_state(manifest).cycle
     if not cycle or cycle.is_encoder_incomplete or not (version := get_retry_version(cycle, manifest, task)):
         return None
     site_ids = {*manifest.heads[task].site_weights, *manifest.heads[task].withheld_sites}

@@ -86,6 +86,9 @@ class ClusterView:
         """The monotonic time at which this replica saw the round record change."""
         self.outage_started_at = self.outage_ended_at = -math.inf
         """The last period without `is_connected`, which includes the time before the start."""
+        self._members: tuple[dict[str, dict[str, int]], bool] | None = None
+        self._next_quorums: tuple[object, Quorums] | None = None
+        """Both take a pass over all sites, and are kept until a site or the settings change."""
         self._changed = Signal()
         self._timeout_seconds = timeout_seconds
         self._key_revisions: dict[str, int] = {}
@@ -143,16 +146,21 @@ class ClusterView:
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
-        sites = self.sites
-        return select_members(
-            self.settings.settings,
-            {site_id: {} if site.is_revoked else site.label_counts for site_id, site in sites.items()},
-            {site_id: site.masked_only_tasks for site_id, site in sites.items()},
-            suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
-        )
+        if self._members is None:
+            sites = self.sites
+            self._members = select_members(
+                self.settings.settings,
+                {site_id: {} if site.is_revoked else site.label_counts for site_id, site in sites.items()},
+                {site_id: site.masked_only_tasks for site_id, site in sites.items()},
+                suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
+            )
+        return self._members
 
     def compute_next_quorums(self) -> Quorums:
-        return quorums.compute_next_quorums(self.sites, self.settings, self.round)
+        inputs = (self.round.quorums, self.round.settings_generation)
+        if self._next_quorums is None or self._next_quorums[0] != inputs:
+            self._next_quorums = (inputs, quorums.compute_next_quorums(self.sites, self.settings, self.round))
+        return self._next_quorums[1]
 
     def has_lower_quorum(self) -> bool:
         """Whether the next round would have a lower encoder quorum than the current one."""
@@ -286,6 +294,7 @@ class ClusterView:
             self._key_revisions[key] = revision
         if key == records.SETTINGS_KEY or key.startswith(records.SITE_PREFIX):
             self.changed_revision = max(self.changed_revision, revision)
+            self._members = self._next_quorums = None
         if key.startswith(records.RECEIPT_PREFIX):
             _update_table(self.receipts, key, value, Receipt)
         elif key.startswith(records.ANSWER_PREFIX):

@@ -4,8 +4,8 @@ import asyncio
 import time
 from collections import deque
 
-_TURNS_PER_ITERATION = 8
-"""For each queue. Every step of a peer's request or of a transaction waits for one iteration."""
+_TIMEOUT_FACTOR = 4
+_TIMEOUT_LIFETIME_SECONDS = 120.0
 
 
 class AdmissionQueue:
@@ -14,12 +14,15 @@ class AdmissionQueue:
     Short requests have a queue of their own, because a site awaits a slow upload while they are answered.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, *, turns_per_iteration: int = 8) -> None:
+        """The limit is for each queue. Every step of a transaction or a peer's request takes an iteration."""
+        self._turns_per_iteration = turns_per_iteration
         self._queues = (
             deque[tuple[float, asyncio.Future[None]]](),
             deque[tuple[float, asyncio.Future[None]]](),
         )
         self._is_scheduled = False
+        self.site_timeout = SiteTimeout()
 
     async def wait_for_turn(self, *, is_upload: bool = False) -> None:
         loop = asyncio.get_running_loop()
@@ -35,9 +38,25 @@ class AdmissionQueue:
 
     def _grant_turns(self) -> None:
         for queue in self._queues:
-            for _ in range(min(len(queue), _TURNS_PER_ITERATION)):
+            for _ in range(min(len(queue), self._turns_per_iteration)):
                 if not (turn := queue.popleft()[1]).cancelled():
                     turn.set_result(None)
         self._is_scheduled = any(self._queues)
         if self._is_scheduled:
             asyncio.get_running_loop().call_soon(self._grant_turns)
+
+
+class SiteTimeout:
+    """The shortest timeout that the sites should use. A request that times out costs a new handshake."""
+
+    def __init__(self) -> None:
+        self._seconds = 0.0
+        self._expires_at = 0.0
+
+    def record_overload(self, delay_seconds: float, now: float) -> None:
+        """An overload recurs at the next round's peak, so its longest delay counts for some time."""
+        self._seconds = max(self.get_seconds(now), _TIMEOUT_FACTOR * delay_seconds)
+        self._expires_at = now + _TIMEOUT_LIFETIME_SECONDS
+
+    def get_seconds(self, now: float) -> float:
+        return self._seconds if now < self._expires_at else 0.0

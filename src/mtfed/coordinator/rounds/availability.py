@@ -56,5 +56,6 @@ async def monitor_event_loop(
             monitor.record_outage(context.now - delay_seconds, context.now)
         if detector.lacks_cpu_time or backlog_count >= _BACKLOG_TIMER_COUNT:
             alerts.update_alert(AlertKind.OVERLOAD, "this replica lacks the CPU time to answer its sites")
+            admission.site_timeout.record_overload(max(delay_seconds, _BACKLOG_SECONDS), context.now)
         elif not context.is_recovering:
             alerts.update_alert(AlertKind.OVERLOAD, None)
