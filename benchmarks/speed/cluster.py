@@ -21,7 +21,7 @@ from mtfed.simulation.members import Replica
 from mtfed.simulation.synthetic import synthesize_cohort
 
 _NAMESPACE_VARIABLE = "MTFED_BENCHMARK_NAMESPACE"
-_SAMPLE_INTERVAL_SECONDS = 0.05
+_SAMPLE_INTERVAL_SECONDS = 0.1
 
 
 @contextlib.asynccontextmanager
@@ -83,7 +83,7 @@ def limit_replica_bandwidth(replicas: Iterable[Replica], megabits_per_second: in
 
 
 class ResourceMonitor:
-    """The CPU time and the peak resident memory of each replica, with its etcd member."""
+    """The CPU time and the peak resident memory of each replica, with its workers and its etcd member."""
 
     def __init__(self, process_listers: Mapping[str, Callable[[], list[psutil.Process]]]) -> None:
         self._process_listers = process_listers
@@ -115,5 +115,5 @@ class ResourceMonitor:
     def _sample_replica(self, name: str, members: list[psutil.Process]) -> None:
         for process in members:
             self._cpu_seconds[name][process.pid] = sum(process.cpu_times()[:2])
-        resident_bytes = sum(process.memory_info().rss for process in members)
+        resident_bytes = sum(process.memory_info().rss for process in members)  # Shared pages count repeatedly.
         self.peak_resident_bytes[name] = max(self.peak_resident_bytes[name], resident_bytes)

@@ -158,14 +158,17 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
     if idle:
         print("replica idle CPU:", *(f"{share:.1%}" for share in await idle))
         cpu_samples.pop()
-    if kill:
-        del cpu_samples[arguments.kill_round - 1 :]
+    fault_rounds = (arguments.kill_round, workload.reconnection_round, workload.key_holder_crash_round)
+    del cpu_samples[min(filter(None, fault_rounds), default=len(cpu_samples) + 1) - 1 :]
     if len(cpu_samples) > 1:
         site_round_count = workload.site_count * (len(cpu_samples) - 1)
         cpu_seconds = [
             (cpu_samples[-1][name] - cpu_samples[0][name]) / site_round_count for name in cpu_samples[0]
         ]
         print("replica CPU-seconds per site and round:", *(f"{seconds:.4f}" for seconds in cpu_seconds))
+    print("updates by round:", *(entry.update_count for entry in report.rounds))
+    print("training to seal by round:", *(f"{entry.training_to_seal_seconds:.2f}" for entry in report.rounds))
+    print("seal to commit by round:", *(f"{entry.seal_to_commit_seconds:.2f}" for entry in report.rounds))
     print("replica peak GB:", *(f"{size / 1e9:.2f}" for size in monitor.peak_resident_bytes.values()))
     print("p99 sync time by round:", *(f"{entry.percentile_99_sync_seconds:.2f}" for entry in report.rounds))
     print(f"p99 sync time: {report.groups[0].sync_seconds.percentile_99:.2f} s")

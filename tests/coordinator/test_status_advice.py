@@ -1,5 +1,6 @@
 """Each state, reason and advice of the status is true."""
 
+from mtfed.learning.state import read_state
 import dataclasses
 import math
 
@@ -53,7 +54,15 @@ def describe_federation(
         last_finished_round=1,
     )
     return sites, describe_task(
-        "rare", settings, manifest, sites, records, cycle=None, quorum=4, changed_at=None, now=NOW
+        "rare",
+        settings,
+        manifest,
+        sites,
+        records,
+        cycle=read_state(manifest).cycle,
+        quorum=4,
+        changed_at=None,
+        now=NOW,
     )
 
 

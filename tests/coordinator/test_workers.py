@@ -164,3 +164,11 @@ async def test_a_round_commits_from_partial_sums_after_a_minority_has_lost_its_d
         assert sum(path.exists() for path in paths) > replica_count // 2
     report = await audit_federation(cluster.admin)  # It adds the updates themselves.
     assert (report.violations, report.recomputed_versions) == ((), (1, 2))
+
+
+async def test_updates_are_added_once_if_two_peers_return_their_sum_together(start_cluster):
+    options = ClusterOptions(replica_modules=["tests.coordinator.duplicate_results"])
+    cluster = await start_cluster(replica_count=3, site_count=6, last_version=2, options=options)
+    await cluster.wait_for_version(2)
+    assert cluster.last_round == 2 and (await audit_federation(cluster.admin)).violations == ()
+    assert not any("Traceback" in replica.log_path.read_text() for replica in cluster.replicas.values())

@@ -171,7 +171,7 @@ class UpdateCollector:
                 receipts=tuple(receipts),
             )
             try:
-                (batch,) = await self._peers.call_hedged(
+                batch, *_ = await self._peers.call_hedged(
                     functools.partial(request_batch, request=request), required_count=1, size=receipts[0].size
                 )
             except UnavailableError:

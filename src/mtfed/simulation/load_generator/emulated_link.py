@@ -38,6 +38,9 @@ class ShapedEgress(UnloggedEgress):
         self._downlink = _Direction(link.downlink_kilobits_per_second)
         self._delay_seconds = link.round_trip_milliseconds / 2000
 
+    async def drop_connections(self) -> None:
+        await self._close_sessions()
+
     async def call_endpoint(
         self, url: str, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, timeout_seconds: float
     ) -> ResponseT:

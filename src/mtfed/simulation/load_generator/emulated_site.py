@@ -4,6 +4,7 @@ They send and fetch all that real sites do. Steps and manifests are checked agai
 then discarded.
 """
 
+from typing import cast
 import asyncio
 import contextlib
 import gc
@@ -157,6 +158,8 @@ class _EmulatedSite:
     async def _train_round(self, assignment: Assignment, deadline: float) -> bytes:
         """Return the update at the time at which a real site would have encoded it."""
         round_number = assignment.round_number
+        if round_number == self._arguments.workload.reconnection_round:
+            await cast(ShapedEgress, self._client.egress).drop_connections()
         seconds = self._arguments.record_assignment(self._site, round_number, deadline - time.monotonic())
         training_end = time.monotonic() + seconds
         self.progress.enter_phase(Phase.TRAINING)

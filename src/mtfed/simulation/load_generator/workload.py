@@ -53,6 +53,8 @@ class Workload(Struct, frozen=True, kw_only=True):
     """The share of the emulated sites that crash in one of the rounds."""
     key_holder_crash_round: PositiveCount | None = None
     """The first key holder of this round, if it is emulated, exits at the end of its training."""
+    reconnection_round: PositiveCount | None = None
+    """Every emulated site closes its connections when it is assigned this round."""
     seed: Count = 0
 
     def create_sites(self) -> list[LoadSite]:
