@@ -115,5 +115,6 @@ class ResourceMonitor:
     def _sample_replica(self, name: str, members: list[psutil.Process]) -> None:
         for process in members:
             self._cpu_seconds[name][process.pid] = sum(process.cpu_times()[:2])
-        resident_bytes = sum(process.memory_info().rss for process in members)  # Shared pages count repeatedly.
+        # Pages that the forked workers share count repeatedly.
+        resident_bytes = sum(process.memory_info().rss for process in members)
         self.peak_resident_bytes[name] = max(self.peak_resident_bytes[name], resident_bytes)

@@ -1,6 +1,5 @@
 """Each state, reason and advice of the status is true."""
 
-from mtfed.learning.state import read_state
 import dataclasses
 import math
 
@@ -13,6 +12,7 @@ from mtfed.coordinator.api.site_status import describe_site_shortage, list_site_
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.learning.directive import get_state
+from mtfed.learning.state import read_state
 from mtfed.protocol.endpoint import RELEASE
 from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase

@@ -4,13 +4,13 @@ They send and fetch all that real sites do. Steps and manifests are checked agai
 then discarded.
 """
 
-from typing import cast
 import asyncio
 import contextlib
 import gc
 import secrets
 import time
 from pathlib import Path
+from typing import cast
 
 import uvloop
 
@@ -32,6 +32,7 @@ from mtfed.simulation.load_generator.records import InvitedSite, ProcessArgument
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
+from mtfed.site.rounds.early_upload import is_prefix_useful, select_prefix, send_prefix
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import Credential, Identity
@@ -111,7 +112,7 @@ class _EmulatedSite:
                     payload = await self._train_round(
                         assignment, response_time + assignment.seconds_remaining
                     )
-                    await self._upload_payload(assignment.round_number, payload)
+                    await self._upload_payload(assignment, payload)
                 handled_round = assignment.round_number
         if self._manifest_download is not None:
             await self._manifest_download
@@ -156,7 +157,7 @@ class _EmulatedSite:
         path.unlink(missing_ok=True)
 
     async def _train_round(self, assignment: Assignment, deadline: float) -> bytes:
-        """Return the update at the time at which a real site would have encoded it."""
+        """Return the update at the time at which the training ends."""
         round_number = assignment.round_number
         if round_number == self._arguments.workload.reconnection_round:
             await cast(ShapedEgress, self._client.egress).drop_connections()
@@ -168,7 +169,6 @@ class _EmulatedSite:
         await training
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)
-        await asyncio.sleep(self._arguments.workload.computation_seconds)
         return payload
 
     async def _emulate_training(self, end_time: float) -> None:
@@ -176,9 +176,30 @@ class _EmulatedSite:
             await asyncio.sleep(min(remaining_seconds, EMULATED_BATCH_SECONDS))
             self.progress.report_progress()
 
-    async def _upload_payload(self, round_number: int, payload: bytes) -> None:
+    async def _send_prefix(self, assignment: Assignment, payload: bytes) -> int:
+        """Return the size that the replica has stored. A real site starts earlier, during its training."""
+        client = self._client
+        if not is_prefix_useful(
+            client, assignment, upload_seconds=client.link.get_best_seconds(len(payload))
+        ):
+            return 0
+        prefix = select_prefix(client, payload)
+        return len(prefix) if await send_prefix(client, assignment.round_number, prefix) == client.url else 0
+
+    async def _upload_payload(self, assignment: Assignment, payload: bytes) -> None:
+        round_number = assignment.round_number
+        prefix_size, _ = await asyncio.gather(
+            self._send_prefix(assignment, payload),
+            asyncio.sleep(self._arguments.workload.computation_seconds),
+        )
         try:
-            await upload_update(self._client, round_number=round_number, payload=payload, is_resumed=False)
+            await upload_update(
+                self._client,
+                round_number=round_number,
+                payload=payload,
+                is_resumed=False,
+                prefix_size=prefix_size,
+            )
         except RequestError as error:
             if error.code is not ErrorCode.LATE:
                 raise

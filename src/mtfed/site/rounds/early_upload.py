@@ -43,22 +43,15 @@ class EarlyUpload:
         self._seeds = create_seeds()
         self._prefix = b""
         self._request: Future[str | None] | None = None
-        self.is_enabled = (
-            assignment.masking is not None
-            and assignment.target_seconds is not None
-            and upload_seconds >= _MINIMUM_UPLOAD_SECONDS
-            and not client.egress.network.urls  # A gateway may send the rest to another replica.
-        )
+        self.is_enabled = is_prefix_useful(client, assignment, upload_seconds=upload_seconds)
 
     def send_delta(self, result: TrainingResult) -> None:
         """Start to send the encoder segment of `result`, whose tasks' terms are placeholders."""
-        payload = self._encode_result(result)
-        segment = decode(payload, Update).segments[ENCODER_SEGMENT]
-        link = self._client.link
-        size_limit = min(int(_MAXIMUM_PIECE_SECONDS * link.bytes_per_second), link.maximum_burst_size)
-        size = min(payload.index(segment) + len(segment), size_limit, site_api.MAXIMUM_PIECE_SIZE)
-        self._prefix = payload[:size]
-        self._request = asyncio.run_coroutine_threadsafe(self._send_prefix(self._prefix), self._loop)
+        self._prefix = select_prefix(self._client, self._encode_result(result))
+        request = send_prefix(
+            self._client, self._assignment.round_number, self._prefix, self._check_permission
+        )
+        self._request = asyncio.run_coroutine_threadsafe(request, self._loop)
 
     def encode_result(self, result: TrainingResult) -> bytes:
         payload = self._encode_result(result)
@@ -79,18 +72,37 @@ class EarlyUpload:
         site_id = self._client.egress.identity.site_id
         return self._trainer.encode_result(self._assignment, result, site_id=site_id, mask_seeds=self._seeds)
 
-    async def _send_prefix(self, prefix: bytes) -> str | None:
-        """Try once, and return the URL of the replica that has stored `prefix`."""
-        client, url, start_time = self._client, self._client.url, time.monotonic()
-        request = site_api.PrefixRequest(round_number=self._assignment.round_number, data=prefix)
-        timeout_seconds = client.timeout_seconds + 2 * client.link.get_transfer_seconds(len(prefix))
-        with contextlib.suppress(MtfedError):
-            self._check_permission()
-            await client.egress.call_endpoint(
-                url, site_api.UPLOAD_PREFIX, request, timeout_seconds=timeout_seconds
-            )
-            seconds = time.monotonic() - start_time
-            client.link.add_sample(len(prefix), seconds)
-            await asyncio.sleep(client.link.get_minimum_seconds(len(prefix)) - seconds)
-            return url
-        return None
+
+def is_prefix_useful(client: SiteClient, assignment: Assignment, *, upload_seconds: float) -> bool:
+    return (
+        assignment.masking is not None
+        and assignment.target_seconds is not None
+        and upload_seconds >= _MINIMUM_UPLOAD_SECONDS
+        and not client.egress.network.urls  # A gateway may send the rest to another replica.
+    )
+
+
+def select_prefix(client: SiteClient, payload: bytes) -> bytes:
+    """Return `payload` up to the end of its encoder segment, or as much as one request may carry."""
+    segment, link = decode(payload, Update).segments[ENCODER_SEGMENT], client.link
+    size_limit = min(int(_MAXIMUM_PIECE_SECONDS * link.bytes_per_second), link.maximum_burst_size)
+    return payload[: min(payload.index(segment) + len(segment), size_limit, site_api.MAXIMUM_PIECE_SIZE)]
+
+
+async def send_prefix(
+    client: SiteClient, round_number: int, prefix: bytes, check_permission: Callable[[], None] = lambda: None
+) -> str | None:
+    """Try once, and return the URL of the replica that has stored `prefix`."""
+    url, start_time = client.url, time.monotonic()
+    request = site_api.PrefixRequest(round_number=round_number, data=prefix)
+    timeout_seconds = client.timeout_seconds + 2 * client.link.get_transfer_seconds(len(prefix))
+    with contextlib.suppress(MtfedError):
+        check_permission()
+        await client.egress.call_endpoint(
+            url, site_api.UPLOAD_PREFIX, request, timeout_seconds=timeout_seconds
+        )
+        seconds = time.monotonic() - start_time
+        client.link.add_sample(len(prefix), seconds)
+        await asyncio.sleep(client.link.get_minimum_seconds(len(prefix)) - seconds)
+        return url
+    return None
