@@ -132,9 +132,12 @@ async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(c
     leader = await cluster.find_leader()
     wiped = await cluster.find_follower()
     await cluster.write_keys(leader)
-    flip_bit(leader)
     with pytest.raises(UnavailableError, match="does not match its checksum"):
-        await leader.store.get_range(KEY)
+        for _ in range(10):  # etcd may answer from its buffer, or copy the page just before the flip.
+            if VALUE in get_database(leader.disk.etcd_directory).read_bytes():
+                flip_bit(leader)
+            assert (await leader.store.get_range(KEY)).entries[0].value == VALUE
+            await cluster.write_keys(leader, 1)
     wiped.wipe_disk()
     wiped.start()
     await cluster.wait_until(
