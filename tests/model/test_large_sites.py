@@ -51,7 +51,7 @@ def test_a_code_that_the_sample_of_a_large_task_lacks_is_not_trained(tmp_path, m
 def test_the_outputs_are_the_same_on_any_number_of_threads(tmp_path):
     definition, model = define_federation(tmp_path)
     model = train_rounds(definition, create_trainer(definition), model, 1)
-    encoder, features, outputs = load_encoder(definition, device="cpu"), create_dataset(3000).features, []
+    encoder, features, outputs = load_encoder(definition, device="cpu"), create_dataset(9000).features, []
     for thread_count in (4, 1):
         torch.set_num_threads(thread_count)
         outputs.append(compute_outputs(encoder, model, TASKS, features))

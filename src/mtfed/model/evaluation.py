@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -27,6 +27,7 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.tasks import create_task_type
 
 _PARAMETERS_PER_THREAD = 5_000_000
+_PARALLEL_BATCH_SIZE = 2048
 
 _Result = TypeVar("_Result")
 
@@ -116,28 +117,35 @@ def map_batches(
     model: Model,
     features: RowFeatures,
     rows: NDArray[np.intp],
+    blocks: Sequence[slice] | None = None,
 ) -> Iterator[_Result]:
     """Yield `function` of each batch of `rows`. `encoder` is bound to `model` until the iterator ends.
 
-    The threads that a small built-in encoder cannot use within a batch take other batches.
+    `blocks` overrides the batches. The threads that a small built-in encoder cannot use within a batch take
+    other batches. Those are large, because each operation acquires the GIL.
     """
-    size, thread_count = encoder.batch_size, torch.get_num_threads()
+    is_parallel = (
+        encoder.controls.preserves_parameters and encoder.layout.parameter_count < _PARAMETERS_PER_THREAD
+    )
+    size = _PARALLEL_BATCH_SIZE if is_parallel else encoder.batch_size
+    if blocks is None:
+        blocks = [slice(start, start + size) for start in range(0, len(rows), size)]
+    thread_count = min(torch.get_num_threads(), len(blocks))
 
     @torch.no_grad()
-    def run_batch(start: int) -> _Result:
-        return function(gather_features(features, rows[start : start + size], encoder.device))
+    def run_batch(block: slice) -> _Result:
+        return function(gather_features(features, rows[block], encoder.device))
 
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind_parameters` does not write.
     with (
         limit_threads(encoder.layout),
         encoder.bind_parameters(from_dlpack(model.encoder).to(encoder.device)),
     ):
-        starts, is_thread_safe = range(0, len(rows), size), encoder.controls.preserves_parameters
-        if is_thread_safe and torch.get_num_threads() == 1 < min(thread_count, len(starts)):
+        if is_parallel and thread_count > 1:
             with ThreadPoolExecutor(thread_count) as executor:
-                yield from executor.map(run_batch, starts)
+                yield from executor.map(run_batch, blocks)
         else:
-            yield from map(run_batch, starts)
+            yield from map(run_batch, blocks)
 
 
 def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vector:

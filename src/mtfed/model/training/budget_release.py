@@ -28,7 +28,7 @@ from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradi
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound
 from mtfed.model.training.local_round import LocalRound, RoundContext
-from mtfed.model.training.subject_rows import draw_subject_rows, embed_subject_rows, iterate_blocks
+from mtfed.model.training.subject_rows import draw_subject_rows, iterate_blocks, map_subject_rows
 from mtfed.model.training.subject_sums import SubjectSum, store_sum, sum_group
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
@@ -159,7 +159,9 @@ class _Gradients:
         parameters = compute_training_encoder(context.encoder.layout, context.inputs.base)
         encoder_sum = _sum_encoder_gradients(context, self._public, parameters)
         rows = draw_subject_rows(dataset, context.directive, context.key)
-        embeddings = embed_subject_rows(context, dataset, rows, parameters)
+        embeddings = map_subject_rows(
+            context.encoder.embed, context, dataset, rows, parameters, context.encoder.layout.head_size - 1
+        )
         head_sums = sum_head_terms(context, self._public, rows, embeddings)
         return torch.cat(
             [self._head_factor * head_sums.flatten(), self._encoder_factor * encoder_sum]

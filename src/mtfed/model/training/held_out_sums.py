@@ -11,7 +11,7 @@ from mtfed.codec import split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, WEIGHT_INDEXES
 from mtfed.data.dataset import Dataset
 from mtfed.learning.linear_path import FOLD_COUNT, create_fold_models, get_row_gain, list_path_fields
-from mtfed.model.encoders.batches import gather_features
+from mtfed.model.encoders.batches import Batch, gather_features
 from mtfed.model.evaluation import stack_heads
 from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
@@ -25,6 +25,7 @@ from mtfed.model.training.subject_rows import (
     SubjectRows,
     draw_subject_rows,
     iterate_blocks,
+    map_subject_rows,
 )
 from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
 from mtfed.model.training.targets import correct_selection_bias, scale_labels
@@ -152,7 +153,6 @@ def _select_task(
     )
 
 
-@torch.no_grad()
 def _score_rows(
     context: RoundContext, dataset: Dataset, rows: SubjectRows, *, is_held_out: bool
 ) -> dict[str, ScoredRows]:
@@ -164,17 +164,21 @@ def _score_rows(
         for index, name in enumerate(names)
         if states[name].path_limit
     }
-    head_outputs = torch.empty(len(rows.rows), len(names), dtype=torch.float64)
-    fold_outputs = torch.zeros(len(rows.rows), len(names), FOLD_COUNT, dtype=torch.float64)
-    with encoder.bind_parameters(torch.tensor(base.encoder, device=encoder.device)):
-        for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT // 2):
-            features = gather_features(dataset.features, rows.rows[block], encoder.device)
-            inputs = filter_features(encoder, features).cpu() if models else torch.empty(0)
-            for index, model in models.items():
-                fold_outputs[block, index] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
-            head_outputs[block] = (
-                encoder.embed(features).cpu() @ split_head(heads).weights.T + split_head(heads).bias
-            )
+
+    def score_batch(batch: Batch) -> Tensor:
+        """Each task has the head's output, and then those of the folds."""
+        outputs = torch.zeros(len(batch), len(names), 1 + FOLD_COUNT)
+        outputs[..., 0] = encoder.embed(batch).cpu() @ split_head(heads).weights.T + split_head(heads).bias
+        inputs = filter_features(encoder, batch).cpu() if models else torch.empty(0)
+        for index, model in models.items():
+            outputs[:, index, 1:] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
+        return outputs.flatten(1)
+
+    outputs = map_subject_rows(
+        score_batch, context, dataset, rows, base.encoder, len(names) * (1 + FOLD_COUNT)
+    )
+    outputs = outputs.double().view(len(outputs), len(names), 1 + FOLD_COUNT)
+    head_outputs, fold_outputs = outputs[..., 0], outputs[..., 1:]
     folds, scored = _assign_folds(context, dataset, rows), {}
     for index, name in enumerate(names):
         is_drawn, targets, weights = _select_task(context, rows, name)

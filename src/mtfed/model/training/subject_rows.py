@@ -1,17 +1,18 @@
 """Rows and embeddings in which no subject depends on another, as a bound on each subject's term needs."""
 
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import Vector
+from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
-from mtfed.model.encoders.batches import gather_features
+from mtfed.model.encoders.batches import Batch
+from mtfed.model.evaluation import map_batches
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise
 from mtfed.model.training.local_round import RoundContext
@@ -88,26 +89,30 @@ def _space_rows(
     return rows[starts + offsets], np.maximum(counts / limit, 1)
 
 
-@torch.no_grad()
-def embed_subject_rows(
-    context: RoundContext, dataset: Dataset, rows: SubjectRows, parameters: Vector
+def map_subject_rows(
+    function: Callable[[Batch], Tensor],
+    context: RoundContext,
+    dataset: Dataset,
+    rows: SubjectRows,
+    parameters: Vector,
+    width: int,
 ) -> Tensor:
-    """Return the embeddings of `rows` under the encoder `parameters`."""
-    encoder = context.encoder
-    embeddings = torch.empty(len(rows.rows), encoder.layout.head_size - 1)
-    with encoder.bind_parameters(torch.tensor(parameters, device=encoder.device)):
-        for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT):
-            features = gather_features(dataset.features, rows.rows[block], encoder.device)
-            embeddings[block] = encoder.embed(features).cpu()
-    return embeddings
+    """Return `[len(rows.rows), width]`: `function` of each batch, under the encoder `parameters`."""
+    blocks = list(iterate_blocks(context, rows, 1)) if _needs_isolation(context) else None
+    parts = list(
+        map_batches(function, context.encoder, Model(parameters, {}), dataset.features, rows.rows, blocks)
+    )
+    return torch.cat(parts).cpu() if parts else torch.empty(0, width)
 
 
 def iterate_blocks(context: RoundContext, rows: SubjectRows, rows_per_subject: int) -> Iterator[slice]:
-    """Yield batches of whole subjects. A custom encoder may mix rows, so under a budget each has one."""
-    is_isolated = context.has_budget and not isinstance(context.encoder.module, BuiltinEncoder)
-    size, indexes = (
-        1 if is_isolated else max(context.encoder.batch_size // rows_per_subject, 1),
-        rows.subject_indexes,
-    )
+    """Yield batches of whole subjects."""
+    size = 1 if _needs_isolation(context) else max(context.encoder.batch_size // rows_per_subject, 1)
+    indexes = rows.subject_indexes
     starts = indexes.searchsorted(range(0, indexes.max(initial=-1) + 1 + size, size))
     return itertools.starmap(slice, itertools.pairwise(starts.tolist()))
+
+
+def _needs_isolation(context: RoundContext) -> bool:
+    """A custom encoder may mix the rows of a batch, so under a budget each batch has one subject."""
+    return context.has_budget and not isinstance(context.encoder.module, BuiltinEncoder)
