@@ -92,6 +92,14 @@ def test_the_files_of_one_import_give_the_same_versions(import_files, directory)
     assert pl.read_parquet(directory / "data")["previous_versions"].count() == 0
 
 
+def test_an_audit_table_with_every_version_may_be_exported_again(import_files, directory):
+    lines = [OTHER_SUBJECT, *(format_version(*cells, "final", "A") for cells in ((7, 9), (3, 11), (2, 15)))]
+    for count in (3, 4):
+        import_files(lines[:count], header=VERSION_HEADER)
+    assert import_files(lines[::-1], header=VERSION_HEADER).event_changes.added_row_count == 0
+    assert read_history(directory) == [None, 7, 3, 3, 2]
+
+
 def test_a_further_result_time_column_postpones_a_stored_result(import_files, directory):
     import_files([format_version(7, 9), OTHER_SUBJECT], header=VERSION_HEADER)
     import_files([format_version(7, 9) + ",2024-01-01 13:00"], header=f"{VERSION_HEADER},verified_at")

@@ -4,8 +4,11 @@ import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.importing.versions import fold_versions
+from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.records import StatedRules
+from mtfed.data.store.facts import subtract_offset
 from mtfed.data.store.statuses import list_excluded_statuses
+from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.protocol.errors import DataError
 
 SERIES_KEY = ["subject_id", "code"]
@@ -15,10 +18,20 @@ _MINIMUM_REUSE_COUNT = 20
 
 
 def remove_superseded_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
-    """Within a batch, a later file corrects a `result_id`, and a retraction removes its result."""
+    """Within a batch, a later `known_time` or else file corrects a `result_id`, as does a retraction."""
     result_id = pl.col("result_id")
+    has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
+    if rows["result_id"].count() and rows["known_time"].count():
+        key = list(map(pl.col, (*SERIES_KEY, "result_id", "time", "modifier")))
+        is_ordered = (
+            result_id.is_not_null() & ~pl.col("has_end_time") & ~is_maximum_date(pl.col("known_time"))
+        )
+        time = pl.when(is_ordered).then(
+            subtract_offset(pl.col("known_time"), pl.col("known_utc_offset_seconds"))
+        )
+        is_earlier = is_ordered & (pl.when(has_content).then(time).max().over(key) > KNOWN_END_TIME)
+        rows = fold_versions(rows, rows.select(is_earlier.fill_null(False)).to_series(), key)
     if rows["result_id"].count() and rows["source_index"].n_unique() > 1:
-        has_content = pl.any_horizontal(pl.col("numeric_value", "text_value", "status").is_not_null())
         last_index = pl.col("source_index").filter(has_content).max().over(*SERIES_KEY, result_id)
         is_superseded = result_id.is_not_null() & (pl.col("source_index") < last_index)
         rows = fold_versions(

@@ -14,14 +14,26 @@ _REFERENCE_PREFIX = re.compile(r"^(?:(?:.*/)?patient/|urn:uuid:)")
 _PADDING = re.compile(r"(?:^|(?<=-))([^\W\d]*)0+(?=\d+(?:-|$))")
 
 
-def may_be_similar(identifier: pl.Expr) -> pl.Expr:
-    """Select a superset of the identifiers that `group_spellings` groups, which takes 40 us for each."""
-    text = identifier.str.normalize("NFKC").str.to_lowercase().str.replace(_REFERENCE_PREFIX.pattern, "")
-    digits = text.str.replace(r"^([1-9](?:\.\d+)?)e\d\d?$", "$1").str.replace_all("[^1-9]+", "")
+def select_similar_identifiers(subjects: pl.DataFrame) -> pl.DataFrame:
+    """Select a superset of the rows that `group_spellings` groups with one that is not `is_stored`.
+
+    That function takes 40 us for each `identifier`.
+    """
+    text, digits = pl.col("text"), pl.col("digits")
+    rows = subjects.with_columns(text=pl.col("identifier").str.normalize("NFKC").str.to_lowercase())
+    rows = rows.with_columns(text.str.replace(_REFERENCE_PREFIX.pattern, ""))
+    mantissa = (
+        pl.when(text.str.contains(r"^[1-9](?:\.\d+)?e\d\d?$"))
+        .then(text.str.replace(r"e\d+$", ""))
+        .otherwise(text)
+    )
+    rows = rows.with_columns(digits=mantissa.str.replace_all("[^1-9]+", ""))
+    rows = rows.join(rows.filter(is_stored=False), "digits", "semi", maintain_order="left")
     number = text.str.extract(r"^\D*?0*([0-9]+)\D*$")
     # Among identifiers with one number each, equal digits apart from zeros are common.
     has_other_form = number.is_null().any().over(digits)
-    return (pl.len().over(digits) > 1) & (has_other_form | number.is_duplicated())
+    is_similar = (pl.len().over(digits) > 1) & (has_other_form | number.is_duplicated())
+    return rows.filter(is_similar).select(subjects.columns)
 
 
 def group_spellings(identifiers: Iterable[str]) -> Iterator[list[str]]:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import polars as pl
 
 from mtfed.data.importing.erased_subjects import ErasedSubjects
-from mtfed.data.importing.spellings import group_spellings, may_be_similar
+from mtfed.data.importing.spellings import group_spellings, select_similar_identifiers
 from mtfed.data.meds.directory import LABELS_DIRECTORY
 from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.sources.files import ImportedFile
@@ -42,7 +42,10 @@ def resolve_subjects(
     added = added.remove(identifier.is_in(erased)).sort(identifier != subject_id.cast(pl.String), identifier)
     subjects = pl.concat([stored.with_columns(is_stored=True), added.with_columns(is_stored=False)])
     similar = (
-        subjects.filter(may_be_similar(identifier) | subject_id.is_duplicated())
+        subjects.filter(
+            identifier.is_in(select_similar_identifiers(subjects)["identifier"].implode())
+            | subject_id.is_duplicated()
+        )
         if added.height
         else subjects.clear()
     )

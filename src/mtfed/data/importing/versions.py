@@ -16,6 +16,8 @@ from mtfed.data.store.versions import (
 
 def fold_versions(rows: pl.DataFrame, is_superseded: pl.Series, key: Sequence[pl.Expr]) -> pl.DataFrame:
     """Turn the superseded `rows` of one batch into versions of the last remaining row with their `key`."""
+    if not is_superseded.any():
+        return rows
     superseded, rows = rows.filter(is_superseded).drop_nulls("known_time"), rows.remove(is_superseded)
     if not superseded.height:
         return rows

@@ -227,9 +227,11 @@ class ShardSet:
 
     def _refresh_index(self, index: pl.DataFrame) -> pl.DataFrame:
         files = pl.DataFrame(map(self._describe_file, sorted(self._names)), _FILE_SCHEMA, orient="row")
-        index = index.join(files, files.columns, "semi", maintain_order="left")
-        tables = [index]
-        for name in sorted(self._names - set(index["name"].unique())):
+        entries = index.filter(pl.col("name").ne_missing(pl.col("name").shift()))
+        current_names = entries.join(files, files.columns, "semi")["name"]
+        is_current = pl.col("name").is_in(current_names.implode())
+        tables = [index if len(current_names) == entries.height else index.filter(is_current)]
+        for name in sorted(self._names - set(current_names)):
             file = ParquetReader(self._update.find_file(name) or Path(name))
             columns, time = ["subject_id", self._time_column], pl.col(self._time_column)
             batches = (
