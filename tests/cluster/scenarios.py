@@ -1,11 +1,11 @@
 """Running the scenario files, and the assertions that every such run must pass."""
 
+import re
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from mtfed.protocol.configuration import read_toml
-from mtfed.protocol.errors import RefusalReason
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.specification import FaultKind
 from mtfed.simulation.runner import RunOptions, run_simulation
@@ -29,22 +29,23 @@ async def run_without_violation(scenario, output_directory, options=None):
 
 
 def list_unexplained_refusals(report):
-    """Two concurrent site faults can stop two key holders, which is the only reason to refuse a round."""
+    """Two site faults can stop two key holders, which refuses one round. Nothing else may refuse one."""
     kinds = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.OUTAGE, FaultKind.LOSE_STATE)
-
-    def count_stopped_holders(summary):
-        faults = (item for item in report.faults if 0 <= summary.round_number - item.round_number <= 1)
-        targets = {target for fault in faults if fault.kind in kinds for target in fault.targets}
-        return sum(target in summary.refusal_message for target in targets)
-
-    return [
-        summary
-        for summary in report.rounds
-        if summary.refusal_reason
-        and (
-            summary.refusal_reason is not RefusalReason.KEY_HOLDERS_LOST or count_stopped_holders(summary) < 2
+    unused_faults, unexplained = [fault for fault in report.faults if fault.kind in kinds], []
+    for summary in (summary for summary in report.rounds if summary.refusal_reason):
+        match = re.fullmatch(
+            r"[01] of the key holders (.*) answered; 2 are required", summary.refusal_message
         )
-    ]
+        holders = set(match[1].split(", ") if match else ())
+        causes = [
+            fault
+            for fault in unused_faults
+            if 0 <= summary.round_number - fault.round_number <= 1 and holders.intersection(fault.targets)
+        ]
+        unused_faults = [fault for fault in unused_faults if fault not in causes]
+        if len(holders.intersection(target for fault in causes for target in fault.targets)) < 2:
+            unexplained.append(summary)
+    return unexplained
 
 
 async def assert_same_versions_as_without_faults(scenario, directory):
