@@ -13,10 +13,8 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import psutil
-from msgspec.structs import replace
 
 from benchmarks.speed.cluster import update_federation
-from mtfed.protocol.configuration import format_toml
 from mtfed.simulation.synthetic.large_cohort import HOURLY_TASK, SHARD_STAY_COUNT, TASK_NAMES, LargeCohort
 from mtfed.site.state import SiteState
 from mtfed.site.versions.store import read_installed_version
@@ -67,11 +65,10 @@ class SiteBenchmark(contextlib.ExitStack):
             self._run_command("", "admin", "invite", name, "--output", invitation)
             options = ["--data-directory", self._directory / name, "--state-directory", state]
             self._run_command("enroll" * (name == "large"), "site", "enroll", invitation, *options)
-            if name == "large":
-                configuration = self._state.read_configuration()
-                resources = replace(configuration.resources, thread_count=thread_count)
-                self._state.configuration_path.write_bytes(
-                    format_toml(replace(configuration, resources=resources))
+            if name == "large":  # As text, so that another release can read the file.
+                path = self._state.configuration_path
+                path.write_text(
+                    path.read_text().replace("thread_count = 1", f"thread_count = {thread_count}")
                 )
             self._site = self._start_process("site", "run", "--state-directory", state)
         self._measure_running_site("first version", lambda: self._read_version() >= 1)
@@ -151,6 +148,8 @@ def _measure_process(title: str, process: psutil.Process, is_finished: Callable[
     """The resident size includes the mapped part of the cache."""
     start_time, start_cpu_seconds, peak_size = time.perf_counter(), sum(process.cpu_times()[:2]), 0
     while not is_finished():
+        if process.status() == psutil.STATUS_ZOMBIE and not is_finished():
+            raise ChildProcessError(f"the process ended during {title!r}; see commands.log")
         peak_size = max(peak_size, process.memory_info().rss)
         time.sleep(_POLL_SECONDS)
     seconds, cpu_seconds = time.perf_counter() - start_time, sum(process.cpu_times()[:2]) - start_cpu_seconds

@@ -21,6 +21,7 @@ from mtfed.coordinator.replica import run_replica
 from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.inference.export import load_export
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
@@ -163,6 +164,10 @@ def test_the_site_means_of_release_0_1_0_are_listed_under_the_parent_version():
     )
     scores = {task: (summary.auroc, summary.r2) for task, summary in validation.tasks.items()}
     assert (validation.version, scores) == (6, {"death": (0.8, None), "stay": (None, 0.8)})
+
+
+def test_an_export_selects_the_reading_of_its_release(sample):
+    assert load_export(sample / "export").rules.stated.reading == "0.4.3"
 
 
 def test_an_export_gives_the_same_predictions(sample):

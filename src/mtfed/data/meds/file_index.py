@@ -25,8 +25,8 @@ _HASH_DIVISOR = 2**20
 @dataclass(frozen=True)
 class Selection:
     subject_ids: pl.Series
-    paths: frozenset[Path]
-    """The event files that have their rows."""
+    subject_ids_by_path: dict[Path, pl.Series]
+    """For each event file that has rows of them."""
     event_count: int
 
 
@@ -61,8 +61,8 @@ class FileIndex:
 
     def select_subjects(self, subject_ids: pl.Series) -> Selection:
         entries = self.table.filter(pl.col("subject_id").is_in(subject_ids.implode()))
-        paths = frozenset(self.paths[key] for key in entries["file_key"].unique())
-        return Selection(subject_ids, paths, int(entries["event_count"].sum()))
+        parts = {self.paths[key]: part["subject_id"] for (key,), part in entries.group_by("file_key")}
+        return Selection(subject_ids, parts, int(entries["event_count"].sum()))
 
     def list_first_subjects(self, event_count: int) -> pl.Series:
         """List the subjects that have the first `event_count` events of the files."""

@@ -4,6 +4,7 @@ PyArrow decodes the file, because it verifies page checksums and reads a fixed o
 """
 
 import contextlib
+import copy
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -102,6 +103,8 @@ class ParquetReader:
         self.footer_entries: dict[bytes, bytes] = {}
         self.partition_values: dict[str, str | None] = {}
         """The columns that a partitioned table keeps outside of its files."""
+        self.subject_ids: pl.Series | None = None
+        """The only subjects whose rows are yielded."""
         self.delta = DeltaSource(path.parent) if path.name == DELTA_LOG_DIRECTORY else None
         self.is_in_delta_table = self.has_instants = self.delta is not None
         if self.delta:
@@ -126,6 +129,12 @@ class ParquetReader:
         if "unit" in self.partition_values and has_ward_directories(path):
             del self.partition_values["unit"]
         self.column_types = types | {name: _PARTITION_TYPES[name] for name in self.partition_values}
+
+    def select_subjects(self, subject_ids: pl.Series) -> "ParquetReader":
+        """Return a reader that drops the rows of other subjects before it converts them."""
+        reader = copy.copy(self)
+        reader.subject_ids = subject_ids
+        return reader
 
     def count_values(self, column: str) -> int:
         """Count the values of `column` that are not null, from the footer if it has the statistics."""
@@ -161,13 +170,20 @@ class ParquetReader:
         for batch in self._iterate_record_batches(
             [name for name in names if name not in self.partition_values]
         ):
+            row_count += batch.num_rows
             with translate_errors(self.path):
                 batch.validate(full=True)
-                columns_read = [self._convert_column(name, self._get_column(batch, name)) for name in names]
-            row_count += batch.num_rows
+                rows = self._filter_batch(batch)
+                columns_read = [self._convert_column(name, self._get_column(rows, name)) for name in names]
             yield pl.DataFrame(columns_read)
         if row_count != self.row_count:
             raise DataError(f"cannot read {self.path}: it has {row_count} of its {self.row_count} rows")
+
+    def _filter_batch(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        if self.subject_ids is None:
+            return batch
+        subject_ids = self._convert_column("subject_id", self._get_column(batch, "subject_id"))
+        return batch.filter(subject_ids.is_in(self.subject_ids.implode()).to_arrow())
 
     def _iterate_record_batches(self, columns: list[str]) -> Iterator[pa.RecordBatch]:
         if self.delta:

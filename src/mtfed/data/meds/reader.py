@@ -132,9 +132,14 @@ class MedsReader:
     def iterate_stored_events(self) -> Iterator[pl.DataFrame]:
         """Yield the input of `normalize_events`, in frames that have all rows of their subjects."""
         files, selection = self.event_files, self.selection
-        files = [file for file in files if file.path in selection.paths] if selection else files
+        if selection:
+            files = [
+                file.select_subjects(ids)
+                for file in files
+                if (ids := selection.subject_ids_by_path.get(file.path)) is not None
+            ]
         batches = (
-            batch.filter(pl.col("subject_id").is_in(selection.subject_ids.implode())) if selection else batch
+            batch
             for file in files
             for batch in iterate_file_events(
                 file, self._zone_check, self.modifier_columns, self.rules.stated.ignored_columns
