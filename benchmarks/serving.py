@@ -71,7 +71,7 @@ async def measure_latency(arguments, directory):
     print(f"latency in ms: median {median:.1f}, p99 {tail:.1f}, highest {highest:.1f}")
     print(f"the server's CPU time per request: {1000 * cpu_seconds / len(bodies):.1f} ms")
     print(f"switches: {server.log_path.read_text().count('serving version') - 1}")
-    print(f"largest relative difference from predict: {np.abs(np.divide(actual, expected) - 1).max():.1e}")
+    print(f"largest difference from predict: {np.abs(np.subtract(actual, expected)).max():.1e}")
 
 
 def main():

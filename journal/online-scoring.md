@@ -25,6 +25,10 @@ frames, the old and the new code gave the same rows, except that the fillers 999
 - An approval is also an export, not a pointer to a retained version. The site deletes a version when its tag moves, and the adaptation
   depends on the labels of the day.
 
+The goals were a 99th percentile of 10 ms with "small" and 30 ms with "40m". Under a load of 95 they are missed, with 14 and 54 ms; no idle
+machine was available. "small" spends 8.5 ms of CPU time, spread over a few hundred NumPy and Polars calls, and the same with 50,000 codes.
+"40m" spends 31 ms, of which reading its weights takes 17. Four threads made it 140 ms on that machine, so the default is one.
+
 ## Explanations
 
 | Option | Decision |

@@ -46,8 +46,8 @@ def start_tagged_cluster(tmp_path, monkeypatch):
     """The tag `clinical` names the latest version, and the rounds continue once the block has begun."""
 
     @contextlib.asynccontextmanager
-    async def start(sites, *, replica_count=1):
-        tasks = {task: {"type": "binary"} for task in TASKS}
+    async def start(sites, *, replica_count=1, **other_tasks):
+        tasks = {task: {"type": "binary"} for task in TASKS} | other_tasks
         path = write_federation(tmp_path, name=MARKUP, tasks=tasks, last_version=TAGGED_VERSION)
         async with run_cluster(path, tmp_path / "run", replica_count=replica_count) as cluster:
             monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
@@ -130,6 +130,19 @@ async def test_a_repeated_evaluation_keeps_two_thirds_of_its_noise(start_tagged_
             counts.append(np.concatenate([item.counts[:20] for item in histograms]))
     assert np.corrcoef(counts)[np.triu_indices(3, 1)].mean() == pytest.approx(2 / 3, abs=0.25)
     assert np.std(np.mean(counts, axis=0)) > 3
+
+
+async def test_each_output_of_an_ordinal_task_has_its_own_result(start_tagged_cluster, tmp_path):
+    data_directory = write_site(tmp_path / "data")
+    rows = pl.read_parquet(data_directory / "labels/mortality/0.parquet")
+    grades = pl.col("boolean_value") * (1 + (pl.col("subject_id") % 4 == 0))
+    labels = rows.with_columns(integer_value=grades).drop("boolean_value")
+    labels.write_parquet(data_directory / "labels/grade/0.parquet", mkdir=True)
+    grade = {"type": "ordinal", "classes": ["none", "mild", "severe"]}
+    async with start_tagged_cluster([data_directory] * 3, grade=grade):
+        results = (await evaluate_tag())["tasks"]["grade"]["held_out"]
+    prevalences = {name: result["metrics"]["prevalence"]["value"] for name, result in results.items()}
+    assert prevalences == pytest.approx({"grade: above none": 0.5, "grade: above mild": 0.25}, abs=0.05)
 
 
 async def test_a_site_with_a_budget_pays_for_its_counts(start_tagged_cluster, tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.rounds import Member
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, Caller, Phase
 from tests.coordinator.test_round_logic import create_machine, create_plan, create_receipts
@@ -108,6 +109,12 @@ def test_a_site_that_is_always_slow_delays_two_rounds_and_counts_as_missing_repe
 
 def test_a_large_federation_waits_for_an_unusually_slow_site_until_its_target_time():
     assert start_federation().run_round({"50": 60}) == (4, {"50"})
+
+
+def test_an_evaluation_waits_for_a_slow_site_and_does_not_count_against_it():
+    federation = start_federation()
+    federation.plan = replace(federation.plan, evaluation=EvaluationRequest(number=1, version=0))
+    assert [federation.run_round({"50": 60}) for _ in range(3)] == [(60, set())] * 3
 
 
 def test_a_large_federation_does_not_wait_for_a_site_that_restarts_as_the_round_opens():

@@ -8,7 +8,7 @@ import typer
 
 from mtfed.cli.model import DeviceOption, EncoderOption
 from mtfed.cli.site.model import SharedOption
-from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
+from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.logs import configure_logging
 from mtfed.site.state import SiteState
@@ -53,9 +53,8 @@ def serve_model(
         )
     if tag is not None and (data_directory or permit_encoder or device != "auto"):
         raise ConfigurationError("with --tag, site.toml sets the data directory, the encoder and the device")
-    if tag is not None:
-        limit_threads(state_directory)
-    os.environ["POLARS_MAX_THREADS"] = "1"  # One patient is too little work to share.
+    for name in ("POLARS_MAX_THREADS", "OMP_NUM_THREADS"):
+        os.environ.setdefault(name, "1")  # On a busy machine, threads multiply a request's latency.
     import uvloop
 
     from mtfed.serving.models import ExportSource, TagSource

@@ -240,8 +240,11 @@ class RoundMachine:
         return is_past_target or self._is_always_slow(site_id)
 
     def _is_slow(self, site_id: str, context: RoundContext) -> bool:
-        """A large site has proportionally more time, and one that was not ready at the opening has none."""
-        if self._reference_seconds == math.inf or context.may_hide_sites:
+        """A large site has proportionally more time, and one that was not ready at the opening has none.
+
+        No site is slow in an evaluation, for which it reads its events again, however long their history.
+        """
+        if self._reference_seconds == math.inf or context.may_hide_sites or self.plan.evaluation:
             return False
         processes, seconds = self._table.list_processes([site_id]), self._reference_seconds
         if any(item.ready_at <= context.round_opened_at and is_running(item, context) for item in processes):
