@@ -37,7 +37,7 @@ def record_evaluation(manifest: Manifest, parent: Manifest, plan: RoundPlan, sum
         version=request.version,
         tasks={
             task: tuple(summarize_counts(output[EVALUATION_FIELD]) for output in list_outputs(statistics))
-            for task, statistics in sums.tasks.items()
+            for task, statistics in sums.outputs.items()
         },
         member_counts=Counter(task for member in plan.members.values() for task in member.label_counts),
     )

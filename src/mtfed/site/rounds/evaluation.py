@@ -28,6 +28,7 @@ from mtfed.protocol.errors import (
     UnavailableError,
     VerificationError,
 )
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.site.privacy_ledger import BudgetSpentError
 from mtfed.site.rounds.training import SiteTrainer, create_read_policy
@@ -118,7 +119,7 @@ def _count_held_out_rows(
         for name, task in manifest.settings.tasks.items()
         if name in task_names
         and manifest.heads[name].changed_version
-        and task.definition == trainer.data.tasks[name].definition  # Else the labels mean something else now.
+        and _has_same_labels(task, trainer.data.tasks[name])
     }
     if not tasks:
         return {}
@@ -157,6 +158,11 @@ def _count_held_out_rows(
                     output_type, outputs, output_labels, dataset.subject_ids
                 ).ravel()
     return counts
+
+
+def _has_same_labels(task: TaskSettings, current: TaskSettings) -> bool:
+    """A task's definition can change, and a removed task's name can be used again."""
+    return task.definition == current.definition and not task.list_forbidden_changes(current)
 
 
 def _has_enough_subjects(task_type: TaskType, labels: Vector, dataset: Dataset, minimum_count: int) -> bool:
