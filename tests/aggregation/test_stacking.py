@@ -47,6 +47,7 @@ def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
             state,
             sums,
             task_weight=1.0,
+            code_count=40,
             noise_ratio=noise_ratio,
             subject_counts=(len(labels), 0),
             weight=1.0,

@@ -108,6 +108,7 @@ def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection
         head=directive.state.get_task(output),
         event_count=directive.estimate_output_events(output),
         task_weight=directive.task_weights[task],
+        code_count=count_path_codes(sealed.definition.features),
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
         subject_counts=(exact_count, sum(noisy_counts.values())),
         weight=(delivered_share * delivered_share) * (delivered_share * delivered_share),

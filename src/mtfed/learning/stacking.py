@@ -53,12 +53,13 @@ _MAXIMUM_HEAD_SCALE = 1.5
 _PRIOR_SCALES = (0.2, 0.1)
 """Of the Cauchy priors of the path's and the head's standardized coefficient, times the root of the mean
 curvature. The square of that product is about the fraction of a constant's loss that it removes."""
-_DEFAULT_HEAD_SCALE = 0.7
+_DEFAULT_HEAD_SCALE = 0.75
 _HARMLESS_SCALE = 0.04
 """A head that few validation subjects can judge keeps the first of these, or the second in the units of
 `_PRIOR_SCALES` if that is less. A rare outcome's ranking gains from it, and no loss is noticeable."""
-_MEMORIZING_WEIGHT = 0.03
-"""The encoder hardly memorizes a task with less weight, so its head's default can be as large as its path."""
+_MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE = 0.03, 80
+"""The encoder hardly memorizes a task with less weight, or with more events per code and unit of weight. The
+default of such a head can be as large as its path."""
 _DEFAULT_ODDS = 1.5
 _RANGE_ODDS = 0.5
 """The prior odds of a coefficient's default, and their rise with each prior scale in its range. A head that
@@ -190,6 +191,7 @@ def advance_finishing(
     head: TaskState,
     event_count: float,
     task_weight: float,
+    code_count: int,
     noise_ratio: float,
     subject_counts: tuple[int, int],
     weight: float,
@@ -223,6 +225,7 @@ def advance_finishing(
     variance_factor = _WEIGHTED_VARIANCE_RATIO * _estimate_variance_factor(
         count, *subject_counts, subject_variance=dispersion * mean_curvature / noise_scale / noise_scale
     )
+    events_per_code = max(event_count, 1) * math.sqrt(max(head.row_ratio, 1)) / code_count
     scales, fold_scale, evidence = _estimate_scales(
         measurement,
         factor,
@@ -231,7 +234,7 @@ def advance_finishing(
         dispersion=variance_factor * dispersion,
         noise_variance=noise_scale * noise_scale,
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
-        task_weight=task_weight,
+        memorization=task_weight * min(1 / _MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE / events_per_code),
     )
     if state.round_count + 1 == ROUND_COUNT and evidence < MINIMUM_EVIDENCE:
         scales = np.zeros(2)
@@ -290,7 +293,7 @@ def _estimate_scales(
     dispersion: float,
     noise_variance: float,
     loss_unit: float,
-    task_weight: float,
+    memorization: float,
 ) -> tuple[Doubles, float, float]:
     """Return the posterior mean of the two standardized coefficients, the folds' own, and the evidence.
 
@@ -325,7 +328,7 @@ def _estimate_scales(
             ],
             _PRIOR_SCALES[0] / math.sqrt(loss_unit),
         )
-    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path_mean / (1 + task_weight / _MEMORIZING_WEIGHT)
+    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path_mean / (1 + memorization)
     head_scales = np.append(
         grid * _MAXIMUM_HEAD_SCALE * factor[2, 2], min(_DEFAULT_HEAD_SCALE * factor[2, 2], limit)
     )
