@@ -2,11 +2,11 @@
 
 import math
 
-import numba
 import numpy as np
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.channels import STATIC_TIME
+from mtfed.runtime.compilation import compile_kernel
 
 HOUR = 3_600_000_000
 _TIME_CONSTANT_HOURS = (2.0, 8.0, 32.0)
@@ -28,7 +28,7 @@ def compute_series_inputs(dataset: Dataset, rows: np.ndarray) -> np.ndarray:
     return inputs
 
 
-@numba.njit(error_model="numpy")
+@compile_kernel
 def _fill_rows(events, subject_ids, row_times, column_offsets, inputs):
     for row, subject in enumerate(np.searchsorted(events.subject_ids, subject_ids)):
         if subject == len(events.subject_ids) or events.subject_ids[subject] != subject_ids[row]:
@@ -48,7 +48,7 @@ def _fill_rows(events, subject_ids, row_times, column_offsets, inputs):
                 summarize_values(ages[has_value], values[has_value], output[OCCURRENCE_SIZE:])
 
 
-@numba.njit(error_model="numpy")
+@compile_kernel
 def summarize_values(ages, values, output):
     """`ages` has the hours before the prediction time, in descending order."""
     last, changes = values[-1], np.diff(values)

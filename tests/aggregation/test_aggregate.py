@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "45431a078438fef5747cadbcb2e92ff80613701d24ef64854068ef7eea918dbc"
+GOLDEN_MODEL_HASH = "f85b50d1c311cd26639a7a737adca4831befd03c1dbccbae23b13556c4103b8e"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

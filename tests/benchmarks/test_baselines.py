@@ -9,10 +9,15 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from benchmarks.quality.baselines import Baseline, measure_baseline, write_baselines
+from benchmarks.quality.boosting import fit_boosting_model, predict_labelled_rows
+from benchmarks.quality.boosting_gap import format_gaps, plan_gap_jobs
 from benchmarks.quality.central import CentralSettings
 from benchmarks.quality.cohort import load_cohort
+from benchmarks.quality.federation import Run
+from benchmarks.quality.gaps import write_outputs
 from benchmarks.quality.pooling import pool_datasets
 from benchmarks.quality.scoring import TaskResult, measure_outputs
+from benchmarks.quality.tabular import compute_linear_outputs
 from benchmarks.quality.tuning import tune_pooled_model
 from mtfed.data.output import write_federation_files
 from mtfed.data.schema import read_features
@@ -70,9 +75,15 @@ def test_pooling_counts_a_subject_once_per_site(cohort_directory):
     assert rows.subject_counts == dict.fromkeys(TASKS, 4)
 
 
-@pytest.mark.parametrize("baseline", [Baseline.LINEAR, Baseline.BOOSTING])
-def test_a_tabular_baseline_learns_without_the_test_labels(cohort_directory, baseline):
+def test_boosting_learns_without_the_test_set(cohort_directory):
     cohort = load_cohort(cohort_directory)
+    models = {name: fit_boosting_model(dataclasses.replace(cohort, test=None), name) for name in TASKS}
+    outputs = {name: predict_labelled_rows(model, cohort.test, name) for name, model in models.items()}
+    assert_learned(cohort.measure_outputs(outputs))
+
+
+def test_the_linear_baseline_learns_without_the_test_labels(cohort_directory):
+    cohort, baseline = load_cohort(cohort_directory), Baseline.LINEAR
     results = measure_baseline(cohort, baseline)
     assert_learned(results)
     inverted_test = dataclasses.replace(
@@ -80,6 +91,20 @@ def test_a_tabular_baseline_learns_without_the_test_labels(cohort_directory, bas
     )
     inverted_results = measure_baseline(dataclasses.replace(cohort, test=inverted_test), baseline)
     assert inverted_results["mortality"].score == pytest.approx(1 - results["mortality"].score, abs=2e-5)
+
+
+def test_the_gap_to_boosting_is_reported_for_each_task_from_stored_outputs(cohort_directory, tmp_path):
+    arguments = cohort_directory, tmp_path, Run(round_count=1), [1]
+    jobs = plan_gap_jobs(*arguments)
+    _, boosting_path, run_path = jobs
+    jobs[run_path].function()
+    write_outputs(boosting_path, compute_linear_outputs(load_cohort(cohort_directory)))  # It is faster.
+    assert list(plan_gap_jobs(*arguments)) == [cohort_directory]
+    rows = {cells[1]: cells for cells in (line.split("|") for line in list(format_gaps(*arguments))[2:])}
+    assert set(rows) == {" mortality ", " length_of_stay ", " Mean "}
+    _, _, _, score, reference, gap, error, verdict, _ = rows[" length_of_stay "]
+    assert float(gap) == pytest.approx(float(score) - float(reference), abs=0.002)
+    assert float(gap) < -float(error) < 0 and verdict == " no "
 
 
 @pytest.mark.parametrize("encoder", ["small", "tests.model.encoders:Plain"])

@@ -289,19 +289,29 @@ def test_hundreds_of_codes_do_not_make_a_strong_outcome_overconfident(tmp_path, 
     assert log_loss(holdout.labels["death"], predict_means(federation, "death", holdout)) < 0.52
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="5 validation positives are no evidence")
-def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_trains(tmp_path):
+def score_rare_nonlinear_tasks(directory, first_seed=0):
+    """Return the AUROCs of four outcomes with about 50 positives. Their true risk has 0.73."""
+
     def draw_rare_outcome(values, generator):
         return generator.random(len(values)) < expit(-5 + 0.6 * (values[:, 0] ** 2).clip(max=5))
 
     labels = {f"rare-{index}": draw_rare_outcome for index in range(4)} | {"level": draw_square}
-    datasets = [create_rows(600, labels, seed=seed) for seed in range(5)]
-    federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY) | {"level": REGRESSION}, datasets)
+    datasets = [create_rows(600, labels, seed=first_seed + seed) for seed in range(5)]
+    federation = create_federation(directory, dict.fromkeys(labels, BINARY) | {"level": REGRESSION}, datasets)
     finish_cycle(federation)
     holdout = create_rows(20_000, labels, seed=1000)
     tasks = [task for task in labels if task != "level"]
-    scores = [roc_auc_score(holdout.labels[task], predict_means(federation, task, holdout)) for task in tasks]
-    assert np.mean(scores) > 0.65, scores  # The true risk has 0.73.
+    return [roc_auc_score(holdout.labels[task], predict_means(federation, task, holdout)) for task in tasks]
+
+
+def test_a_rare_task_can_get_its_evidence_from_a_u_shaped_risk(tmp_path):
+    assert max(score_rare_nonlinear_tasks(tmp_path)) > 0.65
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the path misses 4 of 10 such signals")
+def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_trains(tmp_path):
+    for seed in range(0, 40, 10):
+        assert min(score_rare_nonlinear_tasks(tmp_path, seed)) > 0.65
 
 
 def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed import codec
-from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
+from mtfed.codec.linear_paths import FILTER_COUNT, LIMIT_INDEX, create_path
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.export import export_model, load_export
@@ -30,7 +30,7 @@ def federation(tmp_path):
     """Its head is zero, and its path predicts the second code's value, within 2."""
     federation = create_federation(tmp_path, {"days": REGRESSION}, [ROWS, ROWS])
     layout, path = federation.definition.layout, create_path(2, CODE_COUNT)
-    path[0, 6], path[0, LIMIT_INDEX], path[1] = 1 / 1.95, 2, 1
+    path[0, FILTER_COUNT], path[0, LIMIT_INDEX], path[1] = 1 / 1.95, 2, 1
     heads = {"days": np.zeros(layout.head_size, np.float32)}
     step = codec.amend_step(layout, codec.UNCHANGED_STEP, heads=heads, linear_paths={"days": path})
     federation.model = codec.apply_step(layout, federation.model, step)

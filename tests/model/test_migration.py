@@ -9,6 +9,7 @@ import torch
 from msgspec.structs import replace
 
 from mtfed import codec
+from mtfed.admin.changes import has_model_change
 from mtfed.codec.migration import IndexRun, encode_migration
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder
@@ -323,6 +324,13 @@ def test_an_earlier_built_in_encoder_migrates_to_the_latest_with_its_predictions
     assert federation.migrate_model("xabcdey", version=4).output_error == 0
     np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
     assert federation.get_definition().format_version == 4
+
+
+@pytest.mark.parametrize(("version", "expected"), [(None, False), (3, False), (4, True)])
+def test_only_another_stated_version_changes_a_built_in_encoder(tmp_path, version, expected):
+    federation = Federation(tmp_path, "small", format_version=3)
+    configuration = federation._write_configuration("abcde", "small", version=version)
+    assert has_model_change(configuration, federation.get_definition()) == expected
 
 
 def test_codes_with_and_without_a_quantity_keep_their_weights_in_another_order(tmp_path):
