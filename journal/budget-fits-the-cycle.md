@@ -40,3 +40,7 @@ PhysioNet 2012 at 12 sites with ε = 3, with "small". The mean test AUROC of fou
 | With a tenth | 7 | .707 | 0 | .97, .10 |
 
 A cheap round's sum has a low weight, so the unscaled prior pulled the head back toward 0. **The finishing rounds take a fifth of the budget, which costs about .007 of AUROC**, one standard error.
+
+## Noisy sites capped the others
+
+A site with a budget registers its precision, which at ε = 1 is a twentieth of its subjects. Where half of a task's sites did, the count cap of ten times the median halved the other sites' counts, and with them the events and the rate. That cost two exact sites up to .01 of AUROC. The median now uses the noisy counts.

@@ -41,7 +41,8 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     assert (status.cycle.state, status.cycle.reason) == ("converged", CycleReason.START)
     assert "rounds only validate" in await run_command("status", *options)
     trained_tasks = {task for task, head in converged.heads.items() if head.changed_version}
-    assert trained_tasks and {status.tasks[task].state for task in trained_tasks} == {"converged"}
+    # The noise decides whether a task with a few positives has evidence.
+    assert {status.tasks[task].state for task in trained_tasks} - {"no_evidence"} == {"converged"}
     (last_trained_version,) = {converged.heads[task].changed_version for task in trained_tasks}
     assert (await cluster.admin.get_version(last_trained_version)).model_hash == converged.model_hash
     assert converged.optimizer_state_hash is None and not trained_tasks & set(status.latest.stale_tasks)

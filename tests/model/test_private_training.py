@@ -48,6 +48,15 @@ def test_noisy_sites_do_not_harm_the_others(tmp_path):
     assert (train_and_score(create_federation(tmp_path, [None, None, 1, 1])) > expected - 0.005)[:2].all()
 
 
+def test_the_low_weights_of_noisy_sites_do_not_cap_the_others(tmp_path):
+    plan = create_federation(tmp_path, [None, 1, 1]).open_round()
+    assert (
+        plan.members["site-0"].label_counts["level"]
+        == 1000
+        > 10 * plan.members["site-1"].label_counts["level"]
+    )
+
+
 def test_a_validation_round_spends_nothing_and_sends_zeros(tmp_path):
     federation = create_federation(tmp_path, [3], round_count=1)
     plan, results = federation.open_round(), []

@@ -152,7 +152,12 @@ def plan_round(
     member_counts = select_label_counts(settings, label_counts)
     voting = LabelVoting(member_counts, site_policies)
     label_counts = {**label_counts, **voting.remove_withheld_tasks()}
-    capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
+    noisy_counts = select_label_counts(
+        settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
+    )
+    capped_counts = cap_label_counts(
+        select_label_counts(settings, label_counts), settings.aggregation, noisy_counts
+    )
     policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
     base_state = read_state(base)
     robust_tasks = _list_robust_tasks(capped_counts, base_state, tasks_below_minimum)
@@ -211,9 +216,7 @@ def plan_round(
         quorums=quorums,
         task_weights=directive.task_weights,
         total_label_counts=context.capped_totals,
-        noisy_counts=select_label_counts(
-            settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
-        ),
+        noisy_counts=noisy_counts,
         untrained_tasks=list_idle_tasks(base, directive.state),
         evaluation=evaluation,
         is_follow_up=bool(base.is_encoder_sum_wrapped)

@@ -39,16 +39,19 @@ def normalize_weights(weights: Mapping[str, float]) -> dict[str, float]:
 
 
 def cap_label_counts(
-    label_counts: Mapping[str, Mapping[str, int]], settings: AggregationSettings
+    label_counts: Mapping[str, Mapping[str, int]],
+    settings: AggregationSettings,
+    noisy_counts: Mapping[str, Mapping[str, int]] = {},
 ) -> dict[str, dict[str, int]]:
     """Cap the counts of each site at `count_cap_factor` times the task's median.
 
     A task's only site defines that median, so it is itself capped against the median of all counts.
+    A site with a privacy budget enters the medians with its `noisy_counts`, and not with its lower weight.
     """
     counts_by_task: dict[str, list[int]] = {}
-    for counts in label_counts.values():
+    for site_id, counts in label_counts.items():
         for task, count in counts.items():
-            counts_by_task.setdefault(task, []).append(count)
+            counts_by_task.setdefault(task, []).append(noisy_counts.get(site_id, {}).get(task) or count)
     if not counts_by_task:
         return {}
     factor = settings.count_cap_factor
