@@ -107,7 +107,7 @@ class ScoringService:
     def _create_answer(self, predictor: Predictor, body: bytes) -> dict[str, object]:
         request, stored = decode_request(body)
         tasks = predictor.select_trained_tasks(request.tasks, warns=False)
-        frame, patient = predictor.score_patient(stored, tasks, explain=request.explain)
+        frame, patient = predictor.scorer.score_patient(stored, tasks, explain=request.explain)
         columns = {column.name: column.to_list() for column in frame if column.name not in _OMITTED_COLUMNS}
         shared = {name: columns.pop(name)[0] for name in _PATIENT_COLUMNS}
         return {

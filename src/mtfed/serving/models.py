@@ -97,7 +97,7 @@ class ExportSource:
         now = datetime.now()
         codes = pl.DataFrame({"code": [spec.code for spec in export.definition.features]})
         events = codes.with_columns(time=pl.lit(now, TIME_TYPE), numeric_value=pl.lit(None, pl.Float32))
-        predictor.score_patient(
+        predictor.scorer.score_patient(
             StoredPatient("0", events, now), predictor.select_trained_tasks((), warns=False)
         )
         return predictor

@@ -1,50 +1,34 @@
 """Scoring MEDS datasets with an exported version. `mtfed.load_model` is the entry point."""
 
-import contextlib
-import functools
-import threading
 import warnings
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 
 import numpy as np
 import polars as pl
-import torch
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector, get_head
-from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset, open_reader
+from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.features.event_table import EventFeatures
-from mtfed.data.features.sparse_rows import RowFeatures
-from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.labels.scale import find_conflicting_units
-from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
-from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.output import stage_output
-from mtfed.data.patient import MODIFIER_COLUMN, Patient, PatientReader, StoredPatient
-from mtfed.data.read_policy import UNRESTRICTED
-from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
-from mtfed.data.rules.records import DataRules
-from mtfed.model.encoders.encoder import Encoder, load_encoder
-from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import compute_outputs, score_outputs, split_columns
-from mtfed.model.inference.explanation import explain_predictions
+from mtfed.data.rules.mapping import read_directory_mapping
+from mtfed.model.evaluation import score_outputs, split_columns
 from mtfed.model.inference.export import Export, Recalibration, write_export
 from mtfed.model.inference.input_checks import InputChecker, InputMarks, describe_rows
 from mtfed.model.inference.prediction_files import write_prediction_files
-from mtfed.model.inference.prediction_table import PredictionTable
+from mtfed.model.inference.prediction_table import identify_rows, warn_of_marked_rows
 from mtfed.model.inference.recalibration import shift_heads
+from mtfed.model.inference.scorer import Scorer
 from mtfed.model.inference.subgroups import Grouping, SubgroupMetrics, score_subgroups
 from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-
-_USUAL_SUSPECT_FRACTION = 0.02
-"""Any large cohort has some entry errors. Up to this fraction of its rows, only the rows are marked."""
 
 
 class Predictor:
@@ -76,12 +60,7 @@ class Predictor:
         )
         self.no_evidence_tasks = export.no_evidence_tasks
         self.recalibrations, self.recalibrated_tasks = export.recalibrations, export.recalibrated_tasks
-        self._device, self._data_directory = device, data_directory
-        self._codes = [spec.code for spec in export.definition.features]
-        self._lock = threading.RLock()
-        self._get_table = functools.lru_cache(32)(
-            lambda names: PredictionTable(export, self.select_tasks(names))
-        )
+        self.scorer = Scorer(export, device, data_directory, report_progress)
         self._report_progress = report_progress
 
     def evaluate(
@@ -156,12 +135,12 @@ class Predictor:
                 observe_events=lambda events: marks.append(checker.find_marks(events)),
             )
         assert isinstance(dataset.features, EventFeatures)
-        rows = _identify_rows(directory, dataset).hstack(
+        rows = identify_rows(directory, dataset).hstack(
             describe_rows(marks, dataset.subject_ids, dataset.features.prediction_times)
         )
         self._warn_of_heads(selected)
-        _warn_of_marked_rows(rows)
-        return self._predict_rows(rows, dataset.features, selected, dataset.labels, explain)
+        warn_of_marked_rows(rows)
+        return self.scorer.predict_rows(rows, dataset.features, selected, dataset.labels, explain)
 
     def score(
         self,
@@ -178,57 +157,12 @@ class Predictor:
         Only the events that are known at `prediction_time` count. It may be called from several threads.
         """
         selected = self.select_trained_tasks(tasks)
-        stored = self._patient_reader[0].convert_events(events, prediction_time)
-        predictions, patient = self.score_patient(stored, selected, explain=explain)
+        stored = self.scorer.convert_events(events, prediction_time)
+        predictions, patient = self.scorer.score_patient(stored, selected, explain=explain)
         self._warn_of_heads(selected)
         for message in patient.warnings:
             warnings.warn(message, DataWarning, stacklevel=2)
         return predictions
-
-    def score_patient(
-        self, stored: StoredPatient, tasks: Mapping[str, TaskSettings], *, explain: int = 0
-    ) -> tuple[pl.DataFrame, Patient]:
-        """Like `score`, for trained `tasks`. The patient has the warnings, which are not raised."""
-        with self._lock:
-            reader, checker = self._patient_reader
-            patient = reader.read_patient(stored)
-            keys = (patient.row[name].to_numpy() for name in ROW_KEY)
-            rows = patient.row.hstack(describe_rows([checker.find_marks(patient.events)], *keys))
-            return self._predict_rows(rows, patient.features, tasks, {}, explain), patient
-
-    @functools.cached_property
-    def _patient_reader(self) -> tuple[PatientReader, InputChecker]:
-        features, rules = self.export.definition.features, self.export.rules or DataRules()
-        mapping, modifier_columns = CodeMapping.from_records(rules.mapping), [MODIFIER_COLUMN]
-        if self._data_directory is not None:
-            reader = open_reader(resolve_directory(self._data_directory), UNRESTRICTED, self.export.rules)
-            rules, mapping, modifier_columns = reader.rules, reader.mapping, reader.modifier_columns
-        return PatientReader(features, rules, mapping, modifier_columns), InputChecker(features, mapping)
-
-    def _predict_rows(
-        self,
-        rows: pl.DataFrame,
-        features: RowFeatures,
-        tasks: Mapping[str, TaskSettings],
-        labels: Mapping[str, Vector],
-        explained_count: int,
-    ) -> pl.DataFrame:
-        if explained_count < 0:
-            raise ConfigurationError(f"explain is {explained_count}, but must be a number of codes")
-        table = self._get_table(tuple(tasks))
-        outputs = self._run_model(features, tasks, self._report_progress)
-        self._check_outputs(outputs, rows["subject_id"].to_numpy())
-        predictions, explanation = table.convert_outputs(outputs), None
-        if explained_count:
-            explanation = explain_predictions(
-                lambda others: table.convert_outputs(self._run_model(others, tasks, ignore_progress)),
-                features,
-                predictions,
-                self._codes,
-                code_count=explained_count,
-                report_progress=self._report_progress,
-            )
-        return table.create_frame(rows.get_columns(), predictions, labels, explanation)
 
     def recalibrate(
         self,
@@ -264,30 +198,8 @@ class Predictor:
     def compute_outputs(self, dataset: Dataset, task_names: Collection[str]) -> dict[str, Vector]:
         """Return each task's logits or standardized values, or raise if the encoder is invalid."""
         self._warn_of_heads(task_names)
-        outputs = self._run_model(dataset.features, task_names, self._report_progress)
-        self._check_outputs(outputs, dataset.subject_ids)
+        outputs = self.scorer.compute_outputs(dataset.features, task_names, dataset.subject_ids)
         return split_columns(outputs, self.export.model, task_names)
-
-    @functools.cached_property
-    def _encoder(self) -> Encoder:
-        check_trained_encoder(self.export.definition, self.export.model.encoder)
-        return load_encoder(self.export.definition, device=self._device)
-
-    def _run_model(
-        self, features: RowFeatures, task_names: Collection[str], report_progress: ProgressCallback
-    ) -> Vector:
-        with self._lock, _use_float32():
-            return compute_outputs(
-                self._encoder, self.export.model, task_names, features, report_progress=report_progress
-            )
-
-    def _check_outputs(self, outputs: Vector, subject_ids: NDArray[np.int64]) -> None:
-        if len(invalid_ids := subject_ids[~np.isfinite(outputs).all(axis=1)]):
-            raise ConfigurationError(
-                f"the output of encoder {self.export.definition.encoder!r} is NaN or infinite for "
-                f"{len(invalid_ids):,} of {len(outputs):,} rows, such as subject_id {invalid_ids[0]}; an "
-                "encoder must also handle a row without events, whose features are all zero"
-            )
 
     def write_predictions(
         self,
@@ -369,43 +281,6 @@ class Predictor:
                 warnings.warn(message, StaleHeadWarning, stacklevel=3)
 
 
-@contextlib.contextmanager
-def _use_float32() -> Iterator[None]:
-    """Suspend the calling program's default dtype and autocast, with which the model was not trained."""
-    default_type = torch.get_default_dtype()
-    torch.set_default_dtype(torch.float32)
-    try:
-        with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
-            yield
-    finally:
-        torch.set_default_dtype(default_type)
-
-
-def _warn_of_marked_rows(rows: pl.DataFrame) -> None:
-    indexes, input_warnings = rows["is_input_suspect"].arg_true(), rows["input_warning"]
-    if len(indexes) > _USUAL_SUSPECT_FRACTION * rows.height:
-        message = (
-            f"{len(indexes):,} of {rows.height:,} rows have is_input_suspect, and may be scored wrongly. "
-            f"The first is of subject {rows['original_subject_id'][indexes[0]]}: {input_warnings[indexes[0]]}"
-        )
-        warnings.warn(message, DataWarning, stacklevel=3)
-
-
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
     splits = MedsReader(directory).read_splits().filter(~pl.col("split").is_in([TRAIN_SPLIT, TUNING_SPLIT]))
     return np.isin(dataset.subject_ids, splits["subject_id"].to_numpy())
-
-
-def _identify_rows(directory: Path, dataset: Dataset) -> pl.DataFrame:
-    subject_id = pl.col("subject_id")
-    original_id = subject_id.cast(pl.String)
-    if (identifiers := read_original_identifiers(directory)) is not None:
-        original_id = subject_id.replace_strict(
-            identifiers["subject_id"], identifiers["original_subject_id"], default=original_id
-        )
-    rows = pl.DataFrame({"subject_id": dataset.subject_ids, "prediction_time": dataset.prediction_times})
-    return rows.select(
-        subject_id,
-        original_id.alias("original_subject_id"),
-        pl.col("prediction_time").cast(pl.Datetime("us")),
-    )

@@ -1,20 +1,26 @@
 """The rows and columns of predictions.parquet, which `score` returns too."""
 
+import warnings
 from collections.abc import Mapping
+from pathlib import Path
 
 import numpy as np
 import polars as pl
 
 from mtfed.codec import Vector
+from mtfed.data.dataset import Dataset
 from mtfed.data.labels.rows import ROW_KEY
+from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.rules.arrays import create_series
 from mtfed.model.evaluation import split_columns
 from mtfed.model.inference.export import Export
-from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.errors import ConfigurationError, DataWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import Doubles
 
+_USUAL_SUSPECT_FRACTION = 0.02
+"""Any large cohort has some entry errors. Up to this fraction of its rows, only the rows are marked."""
 _ORDER = (
     "subject_id",
     "original_subject_id",
@@ -102,3 +108,28 @@ def _remove_repeated_rows(predictions: pl.DataFrame) -> pl.DataFrame:
     if not predictions.height or predictions.select(key.max() + 1 == pl.len()).item():
         return predictions
     return predictions.filter(has_label | (key.is_first_distinct() & ~has_label.any().over(key)))
+
+
+def identify_rows(directory: Path, dataset: Dataset) -> pl.DataFrame:
+    subject_id = pl.col("subject_id")
+    original_id = subject_id.cast(pl.String)
+    if (identifiers := read_original_identifiers(directory)) is not None:
+        original_id = subject_id.replace_strict(
+            identifiers["subject_id"], identifiers["original_subject_id"], default=original_id
+        )
+    rows = pl.DataFrame({"subject_id": dataset.subject_ids, "prediction_time": dataset.prediction_times})
+    return rows.select(
+        subject_id,
+        original_id.alias("original_subject_id"),
+        pl.col("prediction_time").cast(pl.Datetime("us")),
+    )
+
+
+def warn_of_marked_rows(rows: pl.DataFrame) -> None:
+    indexes, input_warnings = rows["is_input_suspect"].arg_true(), rows["input_warning"]
+    if len(indexes) > _USUAL_SUSPECT_FRACTION * rows.height:
+        message = (
+            f"{len(indexes):,} of {rows.height:,} rows have is_input_suspect, and may be scored wrongly. "
+            f"The first is of subject {rows['original_subject_id'][indexes[0]]}: {input_warnings[indexes[0]]}"
+        )
+        warnings.warn(message, DataWarning, stacklevel=3)
