@@ -49,5 +49,8 @@ A parametric bootstrap repeats the noise and the sampling of subjects. Measured 
 | Prevalence | .998 |
 | R², MAE | .970, .960 |
 
+On PhysioNet 2012, which no choice was based on (3,500 subjects, 60 trials), every binary figure has a coverage of .990 or more with the noise
+of 12 sites, and of .978 or more with that of 240. The AUROC's RMS error is .005 to .014, and .011 to .030.
+
 The coverage exceeds .95 because the interval also allows for sampling. The RMS error of R² is .16, so a regression needs far more subjects than these.
 A ratio of predicted to observed events covered only .78 on the hourly task, and was removed.
