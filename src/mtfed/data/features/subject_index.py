@@ -1,5 +1,7 @@
 """A dataset's rows by subject, so that a round reads only the rows of the subjects that it draws."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -52,6 +54,12 @@ class SubjectIndex:
 
     def __len__(self) -> int:
         return len(self.subject_ids)
+
+
+def merge_indexes(parts: Iterable[Rows]) -> Rows:
+    """Return the ascending union. At a million indexes, the hash table of `np.unique` is far slower."""
+    indexes = np.sort(np.concatenate([np.empty(0, np.intp), *parts]))
+    return indexes[np.diff(indexes, prepend=-1) > 0]
 
 
 def hash_integers(values: NDArray[np.integer], key: int = 0) -> NDArray[np.uint64]:

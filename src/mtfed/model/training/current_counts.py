@@ -20,8 +20,7 @@ _SIGNIFICANT_NOISE_RATIO = 3.5
 class CurrentCounts:
     def __init__(self, dataset: Dataset, registered_counts: Mapping[str, float]) -> None:
         self._exact_counts = {
-            name: len(np.unique(dataset.subject_ids[~np.isnan(labels)]))
-            for name, labels in dataset.labels.items()
+            name: dataset.count_subjects(~np.isnan(labels)) for name, labels in dataset.labels.items()
         }
         self._registered_counts = registered_counts
         self._precisions = defaultdict[str, float](float)

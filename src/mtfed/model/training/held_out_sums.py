@@ -120,7 +120,9 @@ def _draw_rows(
         generator = np.random.default_rng(int.from_bytes(derive_key(context.key, "subjects")))
         draws = generator.random(len(dataset.subject_index))
         subjects = {name: np.flatnonzero(draws * factors[name] < 1) for name in subjects}
+    context.inputs.report_progress()
     rows = draw_subject_rows(dataset, context.directive, context.key, limit, subjects=subjects)
+    context.inputs.report_progress()  # At a million subjects, the draw takes seconds.
     if not context.has_budget:  # The heads have trained on these targets, which can have a wider range.
         targets = scale_labels(context, dataset.labels, rows.rows)
         rows = dataclasses.replace(rows, targets=rows.targets.where(rows.targets.isnan(), targets))

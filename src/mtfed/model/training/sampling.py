@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import Rows as Rows
-from mtfed.data.features.subject_index import hash_integers
+from mtfed.data.features.subject_index import hash_integers, merge_indexes
 from mtfed.model.training.label_classes import LabelClass, list_label_classes
 from mtfed.protocol.learning import TrainingSettings
 
@@ -187,7 +187,7 @@ class RowSampler:
                 parts.append(rows)
                 weights.append(1 / (factor * (row_ratio or self.get_row_ratio(task)) * inclusions))
             selections.append((np.concatenate(parts), np.concatenate(weights)))
-        all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
+        all_rows = merge_indexes(rows for rows, _ in selections)
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
         for index, (rows, row_weights) in enumerate(selections):
             sample.weights[all_rows.searchsorted(rows), index] = row_weights

@@ -10,6 +10,7 @@ from torch import Tensor
 
 from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
+from mtfed.data.features.subject_index import merge_indexes
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.evaluation import map_batches
@@ -23,7 +24,6 @@ from mtfed.tasks.statistics import Doubles
 SUBJECT_ROW_COUNT = 8
 """A subject's terms use this many rows of a task. A single positive hour that stood for the whole stay
 would exceed the bound."""
-_NO_ROWS = np.empty(0, np.intp)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,13 +54,13 @@ def draw_subject_rows(
     index, names = dataset.subject_index, list(directive.loss_weights)
     if subjects is None:
         subjects = dict.fromkeys(names, np.arange(len(index)))
-    draws, drawn_subjects = np.zeros(len(index)), np.unique(np.concatenate([_NO_ROWS, *subjects.values()]))
+    draws, drawn_subjects = np.zeros(len(index)), merge_indexes(subjects.values())
     draws[drawn_subjects] = KeyedNoise(key, index.subject_ids[drawn_subjects]).draw_uniform()
     selections = {
         name: _space_rows(dataset, name, task_subjects, draws[task_subjects], limit)
         for name, task_subjects in subjects.items()
     }
-    rows = np.unique(np.concatenate([_NO_ROWS, *(rows for rows, _ in selections.values())]))
+    rows = merge_indexes(rows for rows, _ in selections.values())
     targets = torch.full((len(rows), len(names)), torch.nan)
     row_counts = torch.zeros_like(targets)
     for name, (task_rows, strides) in selections.items():

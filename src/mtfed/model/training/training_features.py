@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.sparse_rows import SparseRows, gather_rows
+from mtfed.data.features.subject_index import merge_indexes
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 
@@ -90,7 +91,7 @@ def _survey_subjects(dataset: Dataset) -> tuple[dict[str, NDArray[np.intp]], flo
     index, last_rows = dataset.subject_index, {}
     for task, labels in dataset.labels.items():
         last_rows[task] = index.find_last_rows(index.sample_subjects(labels, _MAXIMUM_SUBJECT_COUNT), labels)
-    rows = np.unique(np.concatenate([np.empty(0, np.intp), *last_rows.values()]))
+    rows = merge_indexes(last_rows.values())
     is_last_row = np.array([np.isin(rows, task_rows) for task_rows in last_rows.values()])
     counts, squares = np.zeros((len(last_rows), dataset.features.shape[1]), np.intp), np.zeros(len(rows))
     for start in range(0, len(rows), _BLOCK_ROW_COUNT):

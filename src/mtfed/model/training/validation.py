@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
+from mtfed.data.features.subject_index import merge_indexes
 from mtfed.data.labels.report_range import count_clipped_subjects, find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
@@ -107,7 +108,7 @@ def validate_model(
             rows_by_task[name], weights[name] = _select_rows(dataset, rows)
     if not rows_by_task:
         return {}
-    all_rows = np.unique(np.concatenate(list(rows_by_task.values())))
+    all_rows = merge_indexes(rows_by_task.values())
     outputs = compute_outputs(encoder, model, rows_by_task, dataset.features, rows=all_rows)
     return {
         name: create_validation_report(
