@@ -22,6 +22,7 @@ frames, the old and the new code gave the same rows, except that the fillers 999
 - A request reads the current model once, so no lock is needed to keep an answer of one version.
 - The adaptation to a new version runs in another process, because it would hold the GIL. It writes an ordinary export, which the
   server loads like any other. A restart therefore needs neither the coordinator nor the site's data.
+- The mapping was at first only that of the export, so `predict` used a corrected one while the server ignored it. It now reloads at an edit.
 - An approval is also an export, not a pointer to a retained version. The site deletes a version when its tag moves, and the adaptation
   depends on the labels of the day.
 

@@ -3,11 +3,13 @@
 import asyncio
 import json
 import os
+import shutil
 
 import pytest
 
 import mtfed
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.storage.files import write_atomically
 from tests.serving.servers import list_predictions, run_server
 from tests.site.conftest import start_federation as start_federation
 from tests.site.federation import cancel_task, wait_until
@@ -38,7 +40,7 @@ async def predict_with_site_export(federation, state):
     return pytest.approx(rows["prediction"].to_list(), rel=1e-5)
 
 
-async def test_the_server_follows_the_tag_under_load_and_needs_no_coordinator(site, tmp_path):
+async def test_the_server_follows_the_tag_and_the_mapping_and_needs_no_coordinator(site, tmp_path):
     (federation, state), expected = site, {}
     request, options = create_request(federation), ("--tag", "clinical", "--state-directory", state.directory)
     async with run_server(tmp_path / "log", *options) as server:
@@ -52,11 +54,22 @@ async def test_the_server_follows_the_tag_under_load_and_needs_no_coordinator(si
             await federation.admin.set_tag("clinical", 3, allows_move=True)
             await wait_until(lambda: answers and answers[-1][1]["version"] == 3)
         expected[3] = await predict_with_site_export(federation, state)
+
+        events = [event | {"code": event["code"].replace("lactate", "LAC")} for event in request["events"]]
+        assert (await server.score_patient(request | {"events": events}))["unknown_codes"] == ["LAC"]
+        mapping_path = federation.directory / "alpha-data/metadata/code_mapping.csv"
+        write_atomically(mapping_path, b"local_code,code\nLAC,lactate\n")
+
+        async def is_mapped():
+            return list_predictions(await server.score_patient(request | {"events": events})) == expected[3]
+
+        await wait_until(is_mapped)
     assert {answer["version"] for _, answer in answers} == {2, 3}
     assert all(list_predictions(answer) == expected[answer["version"]] for _, answer in answers)
 
     await federation.stop_site(state)
     await cancel_task(federation.replica_task)
+    shutil.rmtree(federation.directory / "alpha-data")
     os.utime(state.tags_path, (86_400, 86_400))
     async with run_server(tmp_path / "log", *options) as server:
         await server.wait_for_version(3)

@@ -12,7 +12,9 @@ from typing import NoReturn
 
 import polars as pl
 
+from mtfed.data.meds.directory import EVENTS_DIRECTORY, MAPPING_FILE
 from mtfed.data.patient import StoredPatient
+from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.store.facts import TIME_TYPE
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, check_encoder_is_permitted, load_export
 from mtfed.model.inference.prediction import Predictor
@@ -30,7 +32,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ExportSource:
-    """Serves the export in `directory`, and any that replaces it.
+    """Serves the export in `directory`. It follows a replacement, and the rules of `data_directory`.
 
     A request reads `predictor` once, so no answer mixes two versions. A failed switch keeps the former one.
     """
@@ -48,7 +50,7 @@ class ExportSource:
         """Why the last attempt to switch has failed."""
         self._directory, self._data_directory = directory, data_directory
         self._device, self._permitted_encoder = device, permitted_encoder
-        self._loaded_file: tuple[int, int] | None = None
+        self._loaded_files: list[tuple[int, int] | None] = []
 
     def list_warnings(self) -> list[str]:
         """Return why the served model may not be the intended one."""
@@ -64,9 +66,7 @@ class ExportSource:
             try:
                 await self.update_model()
                 self.failure, failure_count = None, 0
-            except (
-                Exception
-            ) as error:  # A custom encoder may raise anything, and the former model still works.
+            except Exception as error:  # A custom encoder may raise anything.
                 message = str(error) or type(error).__name__
                 if message != self.failure and not isinstance(error, MtfedError | OSError):
                     _logger.exception("cannot load the next model")
@@ -79,11 +79,15 @@ class ExportSource:
             await asyncio.sleep(_POLL_SECONDS + backoff_seconds)
 
     async def update_model(self) -> None:
-        path = self._directory / SUMMARY_FILE_NAME  # An export replaces it last.
-        current_file = ((status := path.stat()).st_ino, status.st_mtime_ns) if path.exists() else None
-        if current_file is None or current_file != self._loaded_file:
+        paths = [self._directory / SUMMARY_FILE_NAME]  # An export replaces it last.
+        if self._data_directory is not None:
+            paths += [self._data_directory / MAPPING_FILE, self._data_directory / RULES_FILE]
+        files = [
+            ((status := path.stat()).st_ino, status.st_mtime_ns) if path.exists() else None for path in paths
+        ]
+        if files != self._loaded_files:
             self.predictor = predictor = await asyncio.to_thread(self._load_predictor)
-            self._loaded_file = current_file
+            self._loaded_files = files
             _logger.info("serving version %d", predictor.version, extra={"model_hash": predictor.model_hash})
 
     def _check_encoder(self, predictor: Predictor) -> None:
@@ -114,8 +118,14 @@ class TagSource(ExportSource):
     """Serves a site's export of `tag`. Unless that is `approved`, it exports again when the tag moves."""
 
     def __init__(self, state: SiteState, tag: str, deployment: Deployment) -> None:
+        configuration = state.read_configuration()
+        has_data = (
+            configuration.data_directory / EVENTS_DIRECTORY
+        ).exists()  # Else the export's rules apply.
         super().__init__(
-            get_export_directory(state, tag, deployment), device=state.read_configuration().resources.device
+            get_export_directory(state, tag, deployment),
+            device=configuration.resources.device,
+            data_directory=configuration.data_directory if has_data else None,
         )
         self._state, self._tag, self._deployment = state, tag, deployment
         self._announcement = _Announcement()
@@ -149,11 +159,7 @@ class TagSource(ExportSource):
             if self._deployment == "approved" or announcement.version is None:
                 raise
         else:
-            if (
-                self._deployment == "approved"
-                or announcement.version is None
-                or self._is_served(announcement)
-            ):
+            if self._deployment == "approved" or not self._has_newer_download(announcement):
                 return
         # The adaptation needs a process of its own, because it would hold the GIL while requests wait.
         executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
@@ -166,13 +172,15 @@ class TagSource(ExportSource):
             executor.shutdown(wait=False)
         await super().update_model()
 
-    def _is_served(self, announcement: _Announcement) -> bool:
+    def _has_newer_download(self, announcement: _Announcement) -> bool:
         """After a restore, the same number can name another version."""
-        retained = RetainedVersion(self._state, "tagged", announcement.epoch, announcement.version or 0)
-        if self.predictor is None or self.predictor.version != announcement.version:
+        if announcement.version is None:
             return False
-        record = retained.read_record()
-        return record is None or record.model_hash == self.predictor.export.manifest.model_hash
+        record = RetainedVersion(
+            self._state, "tagged", announcement.epoch, announcement.version
+        ).read_record()
+        served = self.predictor and (self.predictor.version, self.predictor.export.manifest.model_hash)
+        return record is not None and served != (announcement.version, record.model_hash)
 
     def _read_announcement(self) -> _Announcement:
         path = self._state.tags_path
