@@ -14,7 +14,7 @@ TASKS = {
     "length_of_stay": 'type = "regression"\nmean = 4.5\nstd = 2.5\nunit = "days"',
     "readmission": 'type = "time_to_event"\nhorizons_days = [7, 30]',
     "kidney_injury": 'type = "ordinal"\nclasses = ["none", "stage_1", "stage_2", "stage_3"]',
-    "first_week_outcome": 'type = "multiclass"\nclasses = ["in_hospital", "died", "discharged"]',
+    "first_week_outcome": 'type = "multiclass"\nclasses = ["in_hospital", "discharged", "died"]',
 }
 
 

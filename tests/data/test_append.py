@@ -580,3 +580,10 @@ def test_a_duration_is_stored_with_its_event_and_either_may_be_corrected(append_
         append_labels("label", "1,2024-01-01 08:00,1")
     with pytest.raises(DataError, match="line 2: event_observed '' is not 1, 0"):
         append_labels("label,event_observed", "1,2024-01-01 08:00,1,")
+
+
+def test_a_held_out_fraction_continues_in_later_imports(append_rows, directory):
+    for start, options in ((0, {"held_out_fraction": 0.2}), (1000, {})):
+        append_rows("".join(f"{subject},,AGE,60\n" for subject in range(start + 1000)), **options)
+        held_out = MedsReader(directory).read_splits().filter(pl.col("subject_id") >= start, split="held_out")
+        assert 160 < held_out.height < 240

@@ -166,6 +166,10 @@ def test_what_did_not_take_place_is_no_event(import_resources):
         create_resource("MedicationRequest", id="b", status="draft", **drug),
         create_resource("MedicationStatement", status="not-taken", **drug),
         create_resource("Condition", verificationStatus={"coding": [{"code": "refuted"}]}, **condition),
+        create_resource("MedicationRequest", id="c", status="active", intent="proposal", **drug),
+        create_resource(
+            "Condition", id="b", verificationStatus={"coding": [{"code": "differential"}]}, **condition
+        ),
         create_encounter("planned"),
         create_encounter("cancelled", id="b"),
         create_observation(status="cancelled"),

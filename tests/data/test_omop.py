@@ -132,10 +132,13 @@ def test_a_diagnosis_of_an_ongoing_stay_waits_for_a_later_export(import_export, 
     ]
 
 
-def test_an_emergency_visit_of_several_days_is_an_admission_that_is_known_at_its_end(import_export, tmp_path):
-    import_export(visit_occurrence=[VISIT_HEADER, VISIT[1].replace("9201", "9203")])
+@pytest.mark.parametrize(("concept", "code"), [("9203", "ED_REGISTRATION"), ("0", "OUTPATIENT_VISIT")])
+def test_a_visit_of_several_days_is_an_admission_that_is_known_at_its_end(
+    import_export, tmp_path, concept, code
+):
+    import_export(visit_occurrence=[VISIT_HEADER, VISIT[1].replace("9201", concept)])
     assert [event[1:3] for event in list_events(tmp_path / "meds")] == [
-        (ADMISSION, "ED_REGISTRATION"),
+        (ADMISSION, code),
         (DISCHARGE, "HOSPITAL_ADMISSION"),
         (DISCHARGE, "HOSPITAL_DISCHARGE"),
     ]
@@ -219,3 +222,9 @@ def test_a_file_that_may_be_a_table_is_read_or_named(import_export, tmp_path):
     assert (
         summary.subject_count == 2 and "1 files such as" in warning and "deaths.csv are not read" in warning
     )
+
+
+@pytest.mark.parametrize("end", ["2099-12-31 00:00", "2024-04-28 09:00"])
+def test_an_end_in_the_future_or_before_the_start_is_no_discharge(import_export, tmp_path, end):
+    import_export(visit_occurrence=[VISIT_HEADER, VISIT[1].replace(str(DISCHARGE), end)])
+    assert [event[1:3] for event in list_events(tmp_path / "meds")] == [(ADMISSION, "HOSPITAL_ADMISSION")]

@@ -53,10 +53,12 @@ STAYS = [
     [(0, ADMISSION), (72, DISCHARGE), (80, DEATH)],
     [(0, ADMISSION), (20, DISCHARGE), (20, ADMISSION), (260, "HOSPITAL_DISCHARGE//DIED")],
     [(0, ADMISSION)],
+    [(0, ADMISSION), (600_000, DISCHARGE)],
+    [(0, ADMISSION), (90, ADMISSION), (99, DISCHARGE)],
 ]
 
 
-def test_mortality_has_no_label_for_a_short_or_an_ongoing_stay(tmp_path):
+def test_mortality_has_no_label_for_a_short_stay_or_one_without_a_past_discharge(tmp_path):
     expected = [(0, 24, False), (1, 24, True), (2, 44, True)]
     assert derive_rows(tmp_path, read_template("mortality"), *STAYS) == expected
 
@@ -69,15 +71,20 @@ def test_a_duration_is_a_number_or_a_class(tmp_path):
     assert derive_rows(tmp_path, text, *STAYS) == [(0, 24, 0), (1, 24, 0), (2, 44, 2)]
 
 
-def test_the_first_event_is_the_class_once_the_window_has_ended(tmp_path):
+@pytest.mark.parametrize(
+    ("label", "expected"),
+    [("highest: [discharge, fatal_discharge]", [1, 2, 0, 2]), ("first: [death, discharge]", [2, 1, 0, 2])],
+)
+def test_a_class_is_known_once_the_window_has_ended(tmp_path, label, expected):
     stays = [
         STAYS[0],
         [(0, ADMISSION), (72, DISCHARGE), (72, DEATH)],
         STAYS[3],
+        STAYS[1],
         [(900, ADMISSION), (950, DISCHARGE)],
     ]
-    rows = derive_rows(tmp_path, read_template("first_week_outcome"), *stays, data_end_hour=1000)
-    assert rows == [(0, 24, 2), (1, 24, 1), (2, 24, 0)]
+    text = read_template("first_week_outcome").replace("highest: [discharge, fatal_discharge]", label)
+    assert [row[-1] for row in derive_rows(tmp_path, text, *stays, data_end_hour=1000)] == expected
 
 
 FOLLOW_UPS = [

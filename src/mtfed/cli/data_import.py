@@ -95,6 +95,12 @@ def import_data(
         Literal["older", "newer"] | None,
         typer.Option(help="Whether the export is older than imported ones, and so corrects none of theirs."),
     ] = None,
+    held_out_fraction: Annotated[
+        float | None,
+        typer.Option(
+            min=0, max=0.8, help="Keep this fraction of the new patients for evaluations. It is stored."
+        ),
+    ] = None,
     wide: Annotated[
         bool, typer.Option("--wide", help="An event file without a code column has one column per code.")
     ] = False,
@@ -138,6 +144,7 @@ def import_data(
         similar_identifiers=similar_identifiers,
         dated_results=dated_results,
         export_order=export_order,
+        held_out_fraction=held_out_fraction,
         mapping_path=mapping,
     )
     sources = [_parse_label_source(entry) for entry in labels or []]

@@ -145,7 +145,9 @@ def _stage_import(
         pl.concat([stored_units, events.units.select(*UNIT_SCHEMA)]).unique(maintain_order=True),
         UNIT_SCHEMA.names(),
     )
-    mapped_count = stage_metadata(writer, subjects, codes, is_initial=is_initial)
+    if (held_out_fraction := options.held_out_fraction) is None:
+        held_out_fraction = batches[-1].held_out_fraction if batches else 0.0
+    mapped_count = stage_metadata(writer, subjects, codes, held_out_fraction, is_initial=is_initial)
     rules = replace(rules, columns=merge_header_rules(rules.columns, [file.header_rules for file in tables]))
     if is_utc and zones.names == ("UTC",):  # The events may have only dates.
         for rows in (rows for task in labels.tasks for rows in labels.iterate_labels(task)):
@@ -162,6 +164,7 @@ def _stage_import(
     )
     writer.write_record(
         history.sources,
+        held_out_fraction=held_out_fraction,
         last_event_time=history.last_event_time,
         has_offsets=has_offsets,
         is_initial=is_initial,

@@ -26,7 +26,14 @@ def read_stored_codes(update: Update, shards: ShardSet) -> pl.Series:
     return codes
 
 
-def stage_metadata(writer: BatchWriter, subjects: pl.DataFrame, codes: pl.Series, *, is_initial: bool) -> int:
+def stage_metadata(
+    writer: BatchWriter,
+    subjects: pl.DataFrame,
+    codes: pl.Series,
+    held_out_fraction: float,
+    *,
+    is_initial: bool,
+) -> int:
     """Return the number of subjects whose identifier is not their `subject_id`.
 
     `subjects` has `identifier`, `subject_id` and `is_new`, with each subject's preferred identifier first.
@@ -34,6 +41,11 @@ def stage_metadata(writer: BatchWriter, subjects: pl.DataFrame, codes: pl.Series
     update = writer.update
     subjects = subjects.unique("subject_id", keep="first").sort("subject_id")
     splits = subjects.filter("is_new").select("subject_id", split=pl.lit(layout.TRAIN_SPLIT))
+    hashes = hash_subjects(splits["subject_id"].to_numpy())
+    is_held_out = pl.lit(pl.Series(1 - hashes < held_out_fraction))
+    splits = splits.with_columns(
+        split=pl.when(is_held_out).then(pl.lit(layout.HELD_OUT_SPLIT)).otherwise("split")
+    )
     if is_initial:
         write_metadata(update.path, name=update.directory.resolve().name, codes=codes, splits=splits)
     else:
@@ -42,9 +54,9 @@ def stage_metadata(writer: BatchWriter, subjects: pl.DataFrame, codes: pl.Series
             has_tuning := splits.height
             and layout.TUNING_SPLIT in MedsReader(update.directory).read_splits()["split"]
         ):
-            indexes = (hash_subjects(splits["subject_id"].to_numpy()) < VALIDATION_FRACTION).nonzero()[0]
+            indexes = (hashes < VALIDATION_FRACTION).nonzero()[0]
             splits = splits.with_columns(splits["split"].clone().scatter(indexes, layout.TUNING_SPLIT))
-        if splits.height and (has_tuning or update.find_file(layout.SPLITS_FILE)):
+        if splits.height and (has_tuning or held_out_fraction or update.find_file(layout.SPLITS_FILE)):
             writer.extend_table(layout.SPLITS_FILE, splits, ["subject_id"])
         code_table = codes.to_frame("code").with_columns(
             description=pl.lit(None, pl.String), parent_codes=pl.lit(None, pl.List(pl.String))

@@ -37,6 +37,8 @@ class ImportOptions:
     """Whether spellings such as 00417 and 417 are one subject. None refuses them."""
     dated_results: Literal["add", "replace"] | None = None
     """What a result with only a date does to another stored one of that date. None refuses it."""
+    held_out_fraction: float | None = None
+    """Of the new subjects. None continues that of the previous import."""
     export_order: Literal["older", "newer"] | None = None
     """Whether files that may be older than imported ones are. None refuses their corrections."""
     mapping_path: Path | None = None

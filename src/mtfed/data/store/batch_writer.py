@@ -133,6 +133,7 @@ class BatchWriter:
         *,
         has_offsets: bool | None = None,
         is_initial: bool = False,
+        held_out_fraction: float = 0.0,
         last_event_time: datetime | None = None,
         label_columns: Mapping[str, Sequence[str]] = {},
     ) -> None:
@@ -142,6 +143,7 @@ class BatchWriter:
             sources=tuple(sources),
             has_offsets=has_offsets,
             is_initial=is_initial,
+            held_out_fraction=held_out_fraction,
             last_event_time=last_event_time,
             label_columns={task: tuple(names) for task, names in label_columns.items()},
         )

@@ -15,7 +15,7 @@ from typing import Literal
 
 import msgspec
 
-from mtfed.protocol.base import Count, Digest, Struct, T
+from mtfed.protocol.base import Count, Digest, Fraction, Struct, T
 from mtfed.protocol.errors import DataError
 
 BATCHES_DIRECTORY = "batches"
@@ -53,6 +53,7 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     """By task, the names of the columns that have held its labels, in this batch or an earlier one."""
     is_initial: bool = False
     """Whether the import created the directory."""
+    held_out_fraction: Fraction = 0.0
     last_event_time: datetime | None = None
     """About the latest local time among the events of its files. It shows when they were exported."""
     has_offsets: bool | None = None

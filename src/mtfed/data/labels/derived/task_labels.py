@@ -67,9 +67,9 @@ class TaskLabels:
 
     def add_events(self, key: str, events: pl.DataFrame, future_time: datetime) -> None:
         timeline, part = Timeline(events, self.definition), self.record.parts[key]
-        evaluation = WindowEvaluation(timeline, self.definition)
+        evaluation = WindowEvaluation(timeline, self.definition, count_microseconds(future_time - _EPOCH))
         data_end = count_microseconds(self.record.data_end - _EPOCH) if self.record.data_end else NEVER
-        labels = evaluation.compute_labels(data_end, count_microseconds(future_time - _EPOCH))
+        labels = evaluation.compute_labels(data_end)
         self._new_tables[part.file_index].append(labels)
         self._new_count += labels.height
         if self._new_count > MAXIMUM_LABEL_COUNT:

@@ -18,16 +18,18 @@ _MAXIMUM_REPETITION_COUNT = 20_000_000
 class WindowEvaluation:
     """Each array has one item for each trigger."""
 
-    def __init__(self, timeline: Timeline, definition: TaskDefinition) -> None:
+    def __init__(self, timeline: Timeline, definition: TaskDefinition, future_time: int) -> None:
+        """A trigger after `future_time` has a shifted date. For any other, such an event has not occurred."""
         self._timeline, self._definition = timeline, definition
         self._subjects, trigger_times = self._list_triggers()
         self._times = {"trigger": trigger_times}
+        self._time_limits = np.where(trigger_times > future_time, NEVER, future_time)
         self._is_valid = np.ones(len(trigger_times), np.bool_)
         self.is_open = False
         """Whether a later end of the data would change a label."""
 
-    def compute_labels(self, data_end: int, future_time: int) -> pl.DataFrame:
-        """Return the columns of a label file. The data has no end for a trigger after `future_time`."""
+    def compute_labels(self, data_end: int) -> pl.DataFrame:
+        """Return the columns of a label file. For a shifted date, the data has no end."""
         for name, window in self._definition.windows.items():
             start, stop = self._get_range(name)
             excludes_limit = not (window.start or window.start_inclusive) or not (
@@ -41,7 +43,7 @@ class WindowEvaluation:
                 self._is_valid &= (counts >= lowest) & (counts <= (NEVER if highest is None else highest))
             if window.index_timestamp:
                 prediction_times = self._get_time(f"{name}.{window.index_timestamp}")
-        data_ends = np.where(self._times["trigger"] > future_time, NEVER, data_end)
+        data_ends = np.where(self._time_limits == NEVER, NEVER, data_end)
         values = self._compute_values(prediction_times, data_ends)
         columns = {
             "subject_id": self._timeline.subject_ids[self._subjects],
@@ -89,7 +91,8 @@ class WindowEvaluation:
         may_coincide = is_own and getattr(window, f"{side}_inclusive")
         if boundary.is_backward:
             return timeline.find_previous_times(boundary.predicate, subjects, times + may_coincide)
-        return timeline.find_next_times(boundary.predicate, subjects, times + (not may_coincide))
+        times = timeline.find_next_times(boundary.predicate, subjects, times + (not may_coincide))
+        return np.where(times > self._time_limits, NEVER, times)
 
     def _get_range(self, name: str) -> tuple[Integers, Integers]:
         """Return the first microsecond of a window, and the one after its last."""

@@ -11,11 +11,11 @@ from mtfed.data.sources.standard.table import AT_END, REPORT_CODE
 
 ERROR_STATUS = "entered-in-error"
 
-_UNDONE_STATUSES = ("planned", "draft", "preparation", "intended")
+_UNDONE_STATUSES = ("planned", "draft", "preparation", "intended", "proposal", "plan", "differential")
 _GENDERS = {"female": codes.FEMALE, "male": codes.MALE}
 _ENCOUNTER_KINDS = {
-    **dict.fromkeys(("IMP", "ACUTE", "NONAC", "OBSENC", "SS"), codes.HOSPITAL),
-    "EMER": codes.EMERGENCY,
+    **dict.fromkeys(("IMP", "ACUTE", "NONAC", "OBSENC", "SS", "INPATIENT"), codes.HOSPITAL),
+    **dict.fromkeys(("EMER", "EMERGENCY"), codes.EMERGENCY),
 }
 _INTENSIVE_CARE = {"305351004", "309904001", "ICU"}
 """SNOMED's admission to such a unit and the unit itself, and HL7's location."""
@@ -72,7 +72,7 @@ def describe_encounter(encounter: resources.Encounter) -> tuple[str, str, str, s
         kind,
         period.start,
         "" if is_open else period.end,
-        bool(stay.admit_source),
+        bool(stay.admit_source) or encounter.encounter_class.code.upper() in ("", "UNK"),
         any(map(codes.is_death, dispositions)),
         bool(encounter.part_of),
     )
@@ -128,7 +128,7 @@ def iterate_condition_events(condition: resources.Condition) -> Iterator[Event]:
         condition.recorded_date and categories and categories <= {"problem-list-item", "health-concern"}
     )
     time = condition.onset_date_time or _get_start(condition.onset_period) or condition.recorded_date
-    status = next(iter(list_plain_codes(condition.verification_status)), "")
+    status = get_status(next(iter(list_plain_codes(condition.verification_status)), ""))
     for code in list_codes(condition.code):
         yield Event(code, time, condition.recorded_date, status, None if is_charted else AT_END)
 
@@ -152,7 +152,11 @@ def iterate_medication_events(
     """Some systems state that a dose was not given only as its method."""
     known_time = use.authored_on or use.when_handed_over or use.date_asserted
     time = use.effective_date_time or _get_start(use.effective_period) or known_time
-    status = "not done" if use.do_not_perform else get_status(use.status)
+    status = (
+        "not done"
+        if use.do_not_perform
+        else get_status(use.intent if use.intent in _UNDONE_STATUSES else use.status)
+    )
     if isinstance(use, resources.MedicationAdministration):
         method = get_text(use.dosage.method if use.dosage else None)
         status = method if method.lower().startswith("not ") else status

@@ -143,6 +143,7 @@ class MedicationUse(Resource):
     medication_codeable_concept: Concept | None = None
     medication_reference: Reference | None = None
     contained: list[msgspec.Raw] = []
+    intent: str = ""
     do_not_perform: bool = False
     authored_on: str = ""
     when_handed_over: str = ""

@@ -143,7 +143,7 @@ def _list_encounters(cells: pl.DataFrame, prefix: str) -> pl.DataFrame:
         end=pl.when(pl.col("visit_type_concept_id").ne_missing(_STILL_PATIENT)).then(
             select_time(f"{prefix}_end")
         ),
-        has_disposition=admission.is_not_null() & text.is_not_null(),
+        may_be_inpatient=(admission.is_not_null() & text.is_not_null()) | (concept.fill_null("0") == "0"),
         has_died=((disposition == _PATIENT_DIED) | text.str.contains(codes.DEATH_PATTERN)).fill_null(False),
         is_part=is_part,
     )

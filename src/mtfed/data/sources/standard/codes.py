@@ -15,8 +15,10 @@ ENCOUNTER_CODES = {
 FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
 """It accompanies the discharge."""
 FEMALE, MALE = "GENDER//F", "GENDER//M"
-DEATH_PATTERN = r"(?i)^(?:exp|20|4[012]|(?:patient )?(?:died|expired|deceased|dead|death)\b.*|死亡)$"
-"""The discharge dispositions of HL7 and of US claims, and their usual words."""
+DEATH_PATTERN = (
+    r"(?i)^(?:exp|20|4[012]|371828006|419099009|(?:patient )?(?:died|expired|deceased|dead|death)\b.*|死亡)$"
+)
+"""The discharge dispositions of HL7, US claims and SNOMED CT, and their usual words."""
 
 
 def is_death(disposition: str) -> bool:

@@ -1,9 +1,10 @@
 """The events of an encounter: its start and its end."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 import polars as pl
 
+from mtfed.data.rules.calendar import is_midnight
 from mtfed.data.sources.standard.codes import (
     EMERGENCY,
     ENCOUNTER_CODES,
@@ -20,11 +21,11 @@ ENCOUNTER_SCHEMA = pl.Schema(
         **dict.fromkeys(
             ("subject_id", ENCOUNTER_ID, "result_id", "status", "kind", "start", "end"), pl.String
         ),
-        **dict.fromkeys(("has_disposition", "has_died", "is_part"), pl.Boolean),
+        **dict.fromkeys(("may_be_inpatient", "has_died", "is_part"), pl.Boolean),
     }
 )
-"""`start` and `end` are text. `has_disposition` states that the encounter has a source of admission or a
-discharge disposition, and `is_part` that it belongs to another one."""
+"""`start` and `end` are text. `may_be_inpatient` states that the encounter has a source of admission or an
+unknown class, and `is_part` that it belongs to another one."""
 _LONGEST_VISIT = timedelta(hours=24)
 
 
@@ -33,9 +34,19 @@ def list_encounter_events(encounters: pl.DataFrame, times: TimeParser) -> pl.Dat
     kind = pl.col("kind")
     encounters = encounters.with_columns(pl.col("start", "end").fill_null("")).filter(pl.col("start") != "")
     parsed = times.parse_column(times.parse_column(encounters, "start", name=None), "end", name=None)
-    duration = select_instant("end", 0, is_end=False) - select_instant("start", 0, is_end=False)
+    start, end = select_instant("start", 0, is_end=False), select_instant("end", 0, is_end=False)
+    now = datetime.now() + timedelta(days=1)
+    # An end before the start is wrong, and one in the future, such as 2099-12-31, has not occurred.
+    is_reversed = (
+        select_instant("end", 0, is_end=True) + pl.duration(days=is_midnight(end).cast(pl.Int32)) < start
+    )
+    lacks_end = (is_reversed & pl.col("end_1").is_null() & pl.col("start_1").is_null()) | (
+        (end > now) & (start <= now)
+    )
+    parsed = parsed.with_columns(end=pl.when(lacks_end).then(pl.lit("")).otherwise("end"))
+    duration = end - start
     may_be_stay = ~pl.col("is_part") & (
-        (kind == EMERGENCY) | ((kind == OUTPATIENT) & pl.col("has_disposition"))
+        (kind == EMERGENCY) | ((kind == OUTPATIENT) & pl.col("may_be_inpatient"))
     )
     encounters = parsed.with_columns(is_stay=(may_be_stay & (duration > _LONGEST_VISIT)).fill_null(False))
     is_stay, ended = pl.col("is_stay"), encounters.filter(pl.col("end") != "")

@@ -1,11 +1,12 @@
 # NOT CLINICALLY VALIDATED. Have a clinician review this template before you use it.
-# type = "multiclass", classes = ["in_hospital", "died", "discharged"]
+# type = "multiclass", classes = ["in_hospital", "discharged", "died"]
 description: The state of a stay a week after admission, predicted 24 hours after admission.
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
   death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
+  fatal_discharge: {expr: "and(discharge, death)", within: 24h}  # A death may have only a date.
 trigger: admission
 windows:
   input:
@@ -21,5 +22,5 @@ windows:
     end: start + 6d
     start_inclusive: false
     end_inclusive: true
-    label: {first: [death, discharge]}
+    label: {highest: [discharge, fatal_discharge]}
     censor_at: [_DATA_END]

@@ -37,3 +37,10 @@ windows:
     has:
       creatinine: (1, None)
     label: {highest: [stage_1, stage_2, stage_3]}
+  same_stay:  # After a missing discharge, the next one is that of another stay.
+    start: trigger
+    end: stay.end
+    start_inclusive: false
+    end_inclusive: false
+    has:
+      admission: (None, 0)

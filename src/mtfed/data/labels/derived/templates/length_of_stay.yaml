@@ -27,3 +27,10 @@ windows:
     start_inclusive: false
     end_inclusive: true
     label: {duration: days}  # With `edges: [3, 7]`, an ordinal task of three classes.
+  same_stay:  # After a missing discharge, the next one is that of another stay.
+    start: trigger
+    end: rest.end
+    start_inclusive: false
+    end_inclusive: false
+    has:
+      admission: (None, 0)

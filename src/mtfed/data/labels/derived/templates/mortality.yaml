@@ -29,3 +29,10 @@ windows:
     start_inclusive: false
     end_inclusive: true
     label: death
+  same_stay:  # After a missing discharge, the next one is that of another stay.
+    start: trigger
+    end: stay.end
+    start_inclusive: false
+    end_inclusive: false
+    has:
+      admission: (None, 0)
