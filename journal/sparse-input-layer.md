@@ -42,6 +42,37 @@ design's best rate and damping. A cell is the explained fraction of the variance
   because a sorted schema puts them into different buckets anyway.
 - **The rows that a round draws matter more than the design.** With few, a cut is as good.
 
+The commit "Try tables, stripes and sketches for the tail in a model of independent codes" has that script.
+
+## In a federation
+
+Each row is one run of "small" with masks and noise, at round 14 with 10 local steps. To save time, the heads had samples of 1,024 subjects, and
+no validation or finishing ran. Differences under about .003 and .01 mean nothing.
+
+| Tail | Mean AUROC, 12 tasks | Mean R², 2 tasks |
+|---|---|---|
+| Only the schema's first 600 codes | .786 | .324 |
+| Sketch, step scale .012 | .789 | .352 |
+| Sketch, .03 (**.02 was chosen**) | .790 | .341 |
+| Sketch, .1 | .787 | .331 |
+| Table, .03 | .788 | .342 |
+| Sketch, .02, and only 32 primary codes without a value | .786 | .344 |
+| Sketch, .02, 40 local steps and samples of 2,048; at round 20 | .792; .792 | .383; .389 |
+
+At this size the table is as good as the sketch, which was kept for larger data, and because an added code starts at zero. Stripes ran only in the screening.
+
+| Task | Federated, 10 steps | 40 steps | Pooled linear, 600 codes | Pooled linear | Pooled LightGBM |
+|---|---|---|---|---|---|
+| Mortality | .858 | .871 | .867 | .878 | Not finished |
+| Readmission | .676 | .679 | .685 | .690 | .686 |
+| Length of stay (R²) | .308 | .340 | .315 | .353 | .342 |
+
+The baselines had all of a task's rows (112,000 and 131,000 for the last two). The linear model has two penalties to choose from, and LightGBM one setting, with early
+stopping, on the inputs that 300 rows have. So both are understated.
+
+**The tail is learned only in part.** It gives a linear model .006 to .011 and .038, and the federation with 10 steps .004 and about .02. With 40 steps these tasks are within .013 of both baselines, but
+small tasks overfit: one falls from .774 to .730. The likely remedy is to take the tail's gradient from the heads' sample, which has 25 times the rows of the local steps. It was not tried.
+
 ## The code
 
 A tail row has 8 weights, and one matrix maps their sum to the input layer. The tail starts at zero, so a code that no
@@ -68,4 +99,9 @@ matrices. One kernel from the events to the input layer would remove most of it,
 | Change | Gain by itself |
 |---|---|
 | Sparse batches | The dense ones cannot run at 50,000 codes. At 4,096, a prototype scored 55,400 rows a second in place of 11,300 |
-| A sparse product in place of a dense one on the 2,496 primary rows | 6.9 to 5.2 µs for a scored row. 40 local steps take 1.6 s in place of 2.1, also because frozen codes needed a second product |
+| An index by subject, results that are computed once, and limited validation subjects | With the next row, a round at 220,000 stays takes 14.1 s in place of 17.5, and the first 16.2 in place of 22.0. Five copies of that site, with 47 million rows, take 14.5 s |
+| A sparse product in place of a dense one on the 2,496 primary rows | 6.9 to 5.2 µs for a scored row. 40 local steps take 1.6 s in place of 2.1, also because frozen codes needed a second product. A batch with a quarter of its cells filled keeps the dense one |
+| Batches of 2,048 rows on a thread pool | With 8 threads on a machine with three runnable processes per core, 38,000 to 47,000 rows a second in place of the 23,000 to 26,000 of batches of 256 |
+
+The 14 s are the heads' sample of 260,000 rows (8 s), their terms (1.4 s), validation (1.6 s), drawing (0.6 s) and the local steps (0.7 s), as shares of a profile. The bound is about 3 s.
+`thread_count` divides the first, and the row budget shortens it at continuous pace. Preparing the trainer for 47 million rows takes 18 s.

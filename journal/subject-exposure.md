@@ -318,3 +318,52 @@ The same cohort and command, one run each. The second has [the wider noise of so
 | The only positive among 12 validation subjects | .56 / .53 | .64 / .61 | .45 / .53 |
 
 The rare task still misses .67. One run does not establish its fall, nor do 8 targets the outlier's rise.
+
+## A bound on a subject in the encoder's delta
+
+The heads' sums clip each subject's term. The local steps clipped only its weight and its errors. The test replaces the features of one
+subject of a site with 500, at round 9 on `hospital`, without noise or dropout. A cell is the change of the delta over its norm, as the
+median of 12 sites.
+
+| New features | Positive, before | After | Negative, before | After |
+|---|---|---|---|---|
+| Those of another subject | .23 | .23 | .01 | .01 |
+| Its own codes, with every value at ±5 | .23 | .15 | .04 | .02 |
+| Every code that 3 other subjects have, at ±5 | .21 | .15 | **.91** | .42 |
+| Every code that the site has, at ±5 | .51 | .49 | **1.00** | .63 |
+
+A row beyond 1.5 times the 80th percentile of the subjects' norms now has a weight that falls with its squared norm, and stays out of
+the preconditioner and the noise. The largest norm among 5,000 ordinary rows is 1.6 medians, so this seldom applies. Subjects are also drawn
+systematically, so that none gets more draws than its weight implies, rounded up.
+
+**That bounds a subject's own term, and not the delta's sensitivity.** The last row shows why: the subject lifts codes from two
+carriers to three, and so unfreezes the terms of others. At 72 subjects that row's negative went from .92 to 2.0. Each later step, the
+divisor of the steps and the preconditioner also depend on the subject. A bound on all that needs clipping and noise in every step, with a public
+preconditioner, which is what a privacy budget does at a cost of .13 or more in AUROC. Clipping each row's exact gradient was not built:
+it would not remove these effects, and the fused block of "40m" and custom encoders do not give its norm.
+
+## Challengers and the held-out sums
+
+The observer now reads the finishing sums, the comparison and the votes. Those sums have few values, so the regression on nearby rounds
+would remove everything. It gets the site's own part with the others' noise, and takes the likelihood ratio over all those rounds.
+
+Each row is one run of two cycles on `hospital` (24 sites, seed 11), with 121 / 99 targets of the rare task after one / seven absences. More seeds were
+planned, but a run took 40 minutes.
+
+| Code | Cycle 1 | Cycle 2 | Both | Rare task's test AUROC |
+|---|---|---|---|---|
+| 0.4.3, whose cross-validation sums the observer does not read | .74 / .76 | .64 / .62 | .73 / .75 | |
+| Challengers, definition version 3 | .81 / .77 | .78 / .79 | .85 / .84 | |
+| The same, without the finishing sums, the votes and the linear path | .80 / .76 | .76 / .78 | .84 / .82 | |
+| **Definition version 4, with the bound above** | .84 / .73 | .81 / .81 | .87 / .83 | .862 |
+| The same, with `HALF_WEIGHT_EVENT_COUNT` 400 and three times the noise in a restart | .79 / .76 | .74 / .69 | .82 / .79 | .852 |
+
+- **Exposure is worse than in 0.4.3, and the cause is not the new sums**, as had been feared. A challenger starts from the initial weights at the full rate,
+  and so with the first cycle's noise. 0.4.3 continued at a quarter of the rate, with four times the noise. Both runs of version 4 discarded their challenger.
+- The first cycle is .04 worse in the mean of both columns. Earlier runs of 0.4 span .70 to .79, so that is likely but not established.
+- The finishing sums do expose a small site's only positive: .54 to .68 alone, for training and for validation subjects, as an upper bound. With
+  24 targets, the only positive has .68 / .84 against .68 / .66 in 0.4.3, and the validation positive .66 / .68 against .63 / .60.
+- The attempted fix removes about 40% of the difference for .010 of the rare task's AUROC, and was not adopted. On 12 natural sites the present noise already
+  costs .010, so three times as much would probably keep small federations from ever promoting a challenger. That was not measured.
+- A model that is trained again to the same quality has to read the same subjects again. What remains to try is to restart less often: only when
+  most subjects are new, or a migration or a correction needs it.
