@@ -29,9 +29,9 @@ CPU times of `benchmarks/standard_import.py`, with 3 threads on an overloaded Xe
 
 | Export | Import | Peak memory | The same export appended | Peak memory |
 |---|---|---|---|---|
-| OMOP, the MIMIC-IV demo, 46 MB | 7 to 8 s | 0.7 GB | | |
+| OMOP, 60 patients of the MIMIC-IV demo, 46 MB | 7 to 8 s | 0.7 GB | | |
 | Ten copies, 447 MB | 50 to 51 s | 2.5 GB | 78 to 90 s | 3.4 GB |
-| FHIR, a part of the MIMIC-IV demo, 78 MB | 7 s | 0.55 GB | | |
+| FHIR, 30 patients of that demo, 78 MB | 7 s | 0.55 GB | | |
 | Ten copies, 775 MB | 43 to 45 s | 1.3 GB | 50 to 55 s | 2.5 GB |
 
 With a synthetic vocabulary of 9 million concepts an import took 31 s and 1.5 GB, and a later one without that table 8 s and 1.9 GB.
