@@ -30,6 +30,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [early-promotion](early-promotion.md) | Serving a challenger that is clearly ahead |
 | | [budget-fits-the-cycle](budget-fits-the-cycle.md) | Spreading a privacy budget over a cycle |
 | | [several-outputs](several-outputs.md) | Multiclass, ordinal and time-to-event tasks |
+| | [workload](workload.md) | Local steps that follow the data and the time |
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |

@@ -15,15 +15,16 @@
 ## Results
 
 PhysioNet 2012 (Silva et al., Computing in Cardiology 39, 2012) at 12 random sites, with 4,000 training stays and only these three tasks. The labels were derived by rule: four classes of stay length; short stay, long stay, death within a year or death in hospital;
-and survival with the horizons 7, 30, 90 and 365 days, with 40% of the stays censored at a random time. All figures are measured by `benchmarks.task_types`, with "small" as of definition version 3.
+and survival with the horizons 7, 30, 90 and 365 days, with 40% of the stays censored at a random time. All figures are measured by `benchmarks.task_types`, with "small".
 
 | Test score | Ordinal | Multiclass | Time to event |
 |---|---|---|---|
-| Federation, seeds 1 and 2 | .749, .747 | .774, .770 | .800, .796 |
+| Federation, seeds 3 to 5 | .754 to .757 | .775 to .777 | .799 to .802 |
+| With the encoder of definition version 3, seeds 1 and 2 | .749, .747 | .774, .770 | .800, .796 |
 | Pooled logistic regression of each output | .739 | .771 | .793 |
-| Pooled proportional odds or hazards | .735 | | .789 |
-| Pooled boosting of each output | .756 | .775 | .793 |
-| Federation with ε = 8 at each site, seed 1 | .702 | .716 | .727 |
+| Pooled proportional odds or hazards | .736 | | .790 |
+| Pooled LightGBM of each output, on the series' summaries | .763 | .781 | .796 |
+| Federation with ε = 8 at each site, seed 1, version 3 | .702 | .716 | .727 |
 
 I expected the late intervals to need a prior that ties them to the early ones. The shared encoder was enough, so none was built.
 A first calibration error compared each risk with the rows whose outcome is known. That omits censored survivors and keeps all deaths, so the metric now uses the hazards.

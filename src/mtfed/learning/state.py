@@ -203,6 +203,8 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     validations: dict[Name, TaskValidation] = {}
     missed_round_counts: dict[Name, PositiveCount] = {}
     """For each task that is below its quorum, the consecutive rounds in which it was."""
+    step_factor: PositiveCount = 1
+    """The multiple of `training.step_count` that the sites take. See `mtfed.learning.workload`."""
     incomplete_count: Count = 0
     """The consecutive challengers that were `incomplete`."""
     forgotten_count: Count = 0

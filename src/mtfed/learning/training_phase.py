@@ -36,6 +36,7 @@ from mtfed.learning.weights import (
     compute_task_weights,
     estimate_event_counts,
 )
+from mtfed.learning.workload import plan_workload
 from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
@@ -61,6 +62,7 @@ class TrainingPhase:
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
+        directive = plan_workload(directive, context)
         directive = plan_paths(
             directive, settings.tasks, code_count=count_path_codes(context.definition.features)
         )
@@ -85,6 +87,9 @@ class TrainingPhase:
         state = get_state(plan)
         return replace(
             directive,
+            training=replace(
+                directive.training, step_count=state.step_factor * directive.training.step_count
+            ),
             task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
             path_states=select_outputs(get_directive(plan).path_states, directive.loss_weights),
         )

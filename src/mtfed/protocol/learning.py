@@ -18,6 +18,8 @@ ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
 Horizon = Annotated[float, Meta(ge=0.01, le=10_000)]
 
+MAXIMUM_BATCH_FACTOR = 8
+"""The largest batch is this multiple of `batch_size`."""
 _NARROW_LABEL_FACTOR = 1.4
 
 

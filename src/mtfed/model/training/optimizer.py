@@ -21,9 +21,8 @@ from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.heads import MAXIMUM_ERROR_RATIO
-from mtfed.model.training.sampling import MAXIMUM_BATCH_FACTOR
 from mtfed.protocol.definition import Subspace
-from mtfed.protocol.learning import TrainingSettings
+from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
 PRECONDITIONER_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""

@@ -13,14 +13,12 @@ from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import Rows as Rows
 from mtfed.data.features.subject_index import hash_integers, merge_indexes
 from mtfed.model.training.label_classes import LabelClass, list_label_classes
-from mtfed.protocol.learning import TrainingSettings
+from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
 SUBJECT_WEIGHT_FACTOR = 3
 """A subject's weight is its row count, up to this multiple of the median subject's."""
 EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
-MAXIMUM_BATCH_FACTOR = 8
-"""The largest batch is this multiple of `batch_size`."""
 MAXIMUM_HEAD_SUBJECT_COUNT = 65_536
 """A task with more subjects at a site gets a sample of about this many for its head's terms."""
 HEAD_ROWS_PER_SUBJECT = 4

@@ -1,0 +1,67 @@
+"""How many local steps a round asks for. See journal/workload.md.
+
+`training.step_count` suits sites that cover their subjects in as many steps. Larger sites take a multiple, as
+far as the round's time allows. A small task would be memorized in those, so its weight falls by that factor.
+"""
+
+import math
+from collections.abc import Mapping
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from mtfed.learning.directive import Directive
+from mtfed.learning.learner import PlanningContext
+from mtfed.learning.weights import normalize_weights
+from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR
+
+MAXIMUM_STEP_FACTOR = 4
+
+_EVENTS_PER_FACTOR = 70_000
+"""With fewer events in all tasks for each multiple of the steps, the encoder overfits."""
+_BASE_EVENT_COUNT = 1000
+"""A task with this many events affords `training.step_count`, and a larger one the root of its multiple."""
+_PARAMETER_ROWS_PER_SECOND = 3e9
+"""One core's trained rows per second, times the encoder's parameters."""
+_CONTINUOUS_SECONDS = 2.5
+_DEADLINE_FRACTION = 0.25
+"""The time for the steps at continuous pace, and their part of the deadline at the fixed pace."""
+
+
+def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
+    """Return a training round's `directive` with its state's `step_factor`, and with the weights for that.
+
+    The factor rises only in a cycle's first round, because the momentum and the trust region depend on it.
+    """
+    state, settings = directive.state, context.settings
+    task_factors = {
+        task: max(math.sqrt(count / _BASE_EVENT_COUNT), 1) if task in context.exact_tasks else 1
+        for task, count in directive.event_counts.items()
+    }
+    row_count = MAXIMUM_BATCH_FACTOR * settings.training.batch_size * max(settings.training.step_count, 1)
+    limit: float = state.step_factor
+    if context.base.version == directive.cycle.base_version:
+        site_factor = _find_typical_subject_count(context.capped_counts) / row_count
+        event_count = math.fsum(directive.event_counts.get(task, 0) for task in context.exact_tasks)
+        limit = min(site_factor, event_count / _EVENTS_PER_FACTOR, MAXIMUM_STEP_FACTOR)
+    is_continuous = settings.pace == "continuous"
+    seconds = _CONTINUOUS_SECONDS if is_continuous else _DEADLINE_FRACTION * settings.deadline_seconds
+    time_factor = seconds * _PARAMETER_ROWS_PER_SECOND / context.definition.layout.parameter_count / row_count
+    if (factor := max(int(min(limit, time_factor)), 1)) != state.step_factor:
+        directive = replace(directive, state=replace(state, step_factor=factor, expected_rms=UNSET))
+    if factor == 1:
+        return directive
+    weights = {
+        task: value * min(task_factors[task] / factor, 1) for task, value in directive.task_weights.items()
+    }
+    return replace(directive, task_weights=normalize_weights(weights))
+
+
+def _find_typical_subject_count(label_counts: Mapping[str, Mapping[str, int]]) -> int:
+    """Return the size of the median subject's site."""
+    counts = sorted(max(counts.values()) for counts in label_counts.values())
+    remaining_count = sum(counts) / 2
+    for count in counts:
+        if (remaining_count := remaining_count - count) <= 0:
+            return count
+    return 0
