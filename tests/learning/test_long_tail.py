@@ -190,3 +190,15 @@ def test_a_derived_schema_starts_with_the_most_common_codes_if_it_has_a_tail():
 
     assert derive_codes(200) == sorted(derive_codes(200))
     assert derive_codes(300) == sorted(derive_codes(300), reverse=True)
+
+
+def test_a_code_that_becomes_primary_is_reported_as_a_change_and_keeps_the_heads(tmp_path):
+    features = create_schema(400)
+    source, model = create_definition(
+        configure_federation(tmp_path, features), federation_id="test", public_key=bytes(32)
+    )
+    model = dataclasses.replace(model, encoder=model.encoder + np.float32(0.02))
+    configuration = configure_federation(tmp_path, features[1:])
+    planned = plan_migration(configuration, source, model, specification_version=0)
+    assert planned.migration.head_runs and not planned.migration.fills
+    assert 0 < planned.output_error < 0.5
