@@ -55,8 +55,16 @@ class SiteBenchmark(contextlib.ExitStack):
         _print_size("data", self._data_directory)
 
     def start_federation(self, port: int, thread_count: int) -> None:
+        """Each version needs both sites, so that it shows an update of the large one."""
         path = self._directory / "federation.toml"
-        update_federation(path, encoder="small", pace="continuous", minimum_site_count=2, last_version=10**9)
+        update_federation(
+            path,
+            encoder="small",
+            pace="continuous",
+            minimum_site_count=2,
+            encoder_quorum=2,
+            last_version=10**9,
+        )
         cluster = self._directory / "cluster"
         self._run_command("", "init", path, "--output-directory", cluster, "--replica", f"localhost:{port}")
         self._start_process("coordinator", "run", cluster / "replica-1")
@@ -73,7 +81,7 @@ class SiteBenchmark(contextlib.ExitStack):
             self._site = self._start_process("site", "run", "--state-directory", state)
         self._measure_running_site("first version", lambda: self._read_version() >= 1)
         version = self._read_version()
-        self._measure_running_site("three more", lambda: self._read_version() >= version + 3)
+        self._measure_running_site("next version", lambda: self._read_version() > version)
         self._run_command("", "admin", "pause")
         _print_size("cache", self._state.cache_directory)
 
