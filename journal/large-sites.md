@@ -66,6 +66,19 @@ would still gather and write 48 million rows, and would save about 7 seconds (ca
 rows would save most of it, but changes each site's weight. Rounds do not need it: they draw subjects, and compute features only for
 the drawn rows.
 
+## On a running cluster
+
+With a real append of 270,000 events, 280 event files change, and the reload took 61 to 64 CPU seconds with four threads (three nights).
+Decoding those files, for the hashes, the proposals and the features, was about a third of that. Other subjects' rows are now dropped before
+they are converted; that gain was not measured by itself. The first append to another tool's directory builds the import's index, and took
+146 CPU seconds against 55.
+
+The first real run never trained a head. Drawing the rows of the linear paths reported no progress for over 10 s, mostly in the hash table
+of `np.unique` (1.9 s for 1.5 million indexes, against 0.02 s for sorting them). So rounds went on without the large site, and the small
+one was below every head's quorum. With that fixed, the site's rounds took 56 and 82 s on one overloaded thread: 40% embeds the heads'
+samples, and 38% computes the paths' sums. A load of over 10 s still counts as a stall, by design, so a large site misses the round that
+opens during its nightly reload, unless a quorum needs it.
+
 ## Memory
 
 The mapped events count as resident once touched. They were released after every 64 rows, which made prediction fault on each

@@ -52,4 +52,9 @@ the export's rules. A directory's own mapping replaces it whole: merging would a
 One replica and five sites as processes, with four nightly CSV appends while they train, as in
 [migration-of-imported-directories](migration-of-imported-directories.md). The figure is the mean of the tasks' AUROC or R².
 
-JOBS
+| Source | Seed | 0.4.3 | Now | Peak creatinine, 0.4.3 and now |
+|---|---|---|---|---|
+| PhysioNet 2019 as CSV, with only this change | 1 | .7619 | .7658 | .869, .871 |
+| The same, with definition version 4 too | 2 | .7681 | .7801 | .869, .882 |
+
+No task of seed 2 is lower. These are too few seeds to show a gain.
