@@ -57,4 +57,6 @@ planes as 64-bit words gained at most 20% of that function, and was dropped.
 - **A slow key holder,** probably. In each of three runs of 2,000 sites, one round took 5 to 7 s longer from seal to
   commit, and with 5,000 sites one took 15 s longer, in which all had also reconnected. At 10 Mbps the envelopes take 6.4 and 16 s (calculated). On the busy machine, sites with
   100 Mbps estimated 2 to 12 Mbps, the key holders changed in every round, and one with 10 Mbps was chosen. The key holders
-  of the slow rounds were not recorded. A selection by measured answer times would not depend on those estimates.
+  of the slow rounds were not recorded. The selection now ranks by a maximum of each process's estimates, with a half-life of 10
+  minutes. In one run of 1,000 sites on the busy machine, all key holders of rounds 2 to 6 then had 100 Mbps, and they
+  changed once. The times on the idle machine predate this change.

@@ -86,6 +86,14 @@ def can_answer(holders, answered_sites, table, context, pace="fixed"):
     return decision is not Finish.FORCE
 
 
+@pytest.mark.parametrize(("now", "expected"), [(10, "abc"), (3600, "bcd")])
+def test_a_lower_estimate_replaces_a_key_holder_only_if_it_persists(now, expected):
+    sites = Sites({"a": 50_000, "b": 50_000, "c": 50_000, "d": 9000})
+    for site_id, rate in {"a": 1000, "b": 50_000, "c": 50_000, "d": 9000}.items():
+        sites.record_poll(site_id, now=now, rate=rate)
+    assert "".join(sorted(sites.select_names(now=now))) == expected
+
+
 def test_key_holders_are_distinct_running_sites_with_valid_keys_on_the_fastest_links():
     sites = Sites({"a": 1000, "b": 50_000, "c": 900_000, "d": None, "e": 9000, "f": 50_000})
     sites.record_poll("b", instance_id=2, rate=50_000)

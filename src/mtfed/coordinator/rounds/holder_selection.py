@@ -64,7 +64,7 @@ def select_key_holders(
             process.phase in (Phase.CATCHING_UP, Phase.STALLED),
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
-            -min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
+            -min(round(process.peak_kilobits_per_second) or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
             sum(
                 task in site_tasks[process.site_id] and task in site_tasks[holder.site_id]
                 for task in rarest_tasks

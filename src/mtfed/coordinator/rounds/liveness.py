@@ -32,6 +32,7 @@ _TRAINING_DECLINE_REASONS = (
 """A site that delivers every validation round can give these in every training round."""
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
+_PEAK_RATE_HALF_LIFE_SECONDS = 600.0
 _MAXIMUM_INSTANCE_COUNT = 3
 _DUPLICATE_OVERLAP_SECONDS = 5.0
 """The last request of a process that has exited can arrive this long after its successor's first."""
@@ -91,6 +92,8 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """The time and the current round of the poll that brought `key_offer`."""
     heartbeat_ends_at: float = -math.inf
     """When its last heartbeat is answered, at the latest."""
+    peak_kilobits_per_second: float = 0.0
+    """A decaying maximum of `uplink_kilobits_per_second`, which a busy replica lowers for every site."""
 
     @property
     def sent_at(self) -> float:
@@ -195,6 +198,7 @@ class LivenessTable:
         installed_version = caller.known_version.version if caller.known_version else None
         is_catching_up = phase in _CATCH_UP_PHASES and (installed_version or 0) < context.latest_version - 1
         rate = uplink_kilobits_per_second or previous.uplink_kilobits_per_second
+        decay = 0.5 ** (max(now - previous.seen_at, 0) / _PEAK_RATE_HALF_LIFE_SECONDS)
         transfer_ends_at = previous.transfer_ends_at
         if transfer_size or phase is not previous.phase:
             transfer_seconds = transfer_size / (125 * (rate or _ASSUMED_KILOBITS_PER_SECOND))
@@ -218,6 +222,7 @@ class LivenessTable:
             installed_version=installed_version,
             catch_up_round=context.round_number if is_catching_up else previous.catch_up_round,
             uplink_kilobits_per_second=rate,
+            peak_kilobits_per_second=max(decay * previous.peak_kilobits_per_second, rate or 0.0),
             observer_id=self.observer_id,
             sequence=next(self._sequences),
         )
