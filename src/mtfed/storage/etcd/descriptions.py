@@ -25,9 +25,11 @@ def describe_halt(peers: PeerReports) -> str | None:
         description = describe_reports(peers)
         return f"the cluster is {description}" if description.startswith("halted") else None
     command = "replace` and start the replacement" if len(names) < majority else "recover`"
+    # A majority that does not answer may be running beyond a partition.
+    state = "the cluster is halted, and awaits" if len(names) < majority else "it awaits"
     pronoun, subject = ("it", "it is") if len(names) == 1 else ("them", "they are")
     return (
-        f"the cluster is halted, and awaits {', '.join(names)}{cause}. {action.format(pronoun)}. "
+        f"{state} {', '.join(names)}{cause}. {action.format(pronoun)}. "
         f"If {subject} permanently lost, run `mtfed coordinator {command}"
     )
 
