@@ -57,3 +57,8 @@ The cells are measured on the test's federation: 7 sites, 2,400 subjects, ε = 3
 | The table's thresholds are the head's mean output and the labels' mean, in place of 0; every round votes; releases are averaged by their precision, without those of a constant head; eight seeds | 5 to 7 | .003 to .024, and .010 on average |
 
 A young head's outputs vary less than its bias errs, so with a threshold of 0 all subjects were in one column. Under the default scaling, all labels could be in one row too.
+
+## What remains without a budget
+
+With definition version 4 on 12 natural sites, the two tasks that had missed the target were run again with seed 3, each beside a control that removes the site's labels. Inverted, `record_over_48h` lost .029, and .022 in the control. `sepsis_next_12h` lost .001, and -.010.
+Both were withheld in round 2. So the target of .02 is still missed, but mostly because 29% of a task's labels are worth that much. The rest, .007 and .011, is within the difference between paired runs.

@@ -8,10 +8,12 @@
 
 The `large` variant, with each site's head sample limited to 2,048 subjects to save time. A cell is the mean of 14 tasks.
 
-| 1 million stays, 24 sites, 50,000 codes, 350,000 events | Version 6 | 10 | 14 |
-|---|---|---|---|
-| 10 steps | .666 | .685 | .696 |
-| 40 steps, with the lower weights | .690 | .705 | .714 |
+| 1 million stays, 24 sites, 50,000 codes, 350,000 events | Version 6 | 10 | 14 | 18 | 22 |
+|---|---|---|---|---|---|
+| 10 steps | .666 | .685 | .696 | .701 | |
+| 40 steps, with the lower weights | .690 | .705 | .714 | .718 | .721 |
+
+At version 18, 13 tasks gain .008 to .058. The task with 29 events loses .011. Neither run reached the cycle's end, and this cohort has no pooled baseline here.
 
 | 200,000 stays, 16 sites, 1,024 codes | Version 6 | 10 | 14 | 30 |
 |---|---|---|---|---|

@@ -43,6 +43,7 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     trained_tasks = {task for task, head in converged.heads.items() if head.changed_version}
     # The noise decides whether a task with a few positives has evidence.
     assert {status.tasks[task].state for task in trained_tasks} - {"no_evidence"} == {"converged"}
+    assert all(converged.heads[task].is_converged for task in trained_tasks)
     (last_trained_version,) = {converged.heads[task].changed_version for task in trained_tasks}
     assert (await cluster.admin.get_version(last_trained_version)).model_hash == converged.model_hash
     assert converged.optimizer_state_hash is None and not trained_tasks & set(status.latest.stale_tasks)
@@ -59,7 +60,10 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
         challenger="training",
     )
     assert retrained.model_hash != converged.model_hash
-    assert {retrained.heads[task].state for task in trained_tasks} == {"fresh"}
+    for task in trained_tasks:
+        assert retrained.heads[task].state == (
+            "no_evidence" if converged.heads[task].lacks_evidence else "fresh"
+        )
     assert (await audit_federation(cluster.admin)).violations == ()
 
 

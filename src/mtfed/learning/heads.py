@@ -224,19 +224,9 @@ def _update_head(
         _compute_prior_weight(plan, get_task_name(output), subject_count / delivered_fraction)
     )
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
-    squared_error = max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR)
-    if (
-        get_task_name(output) in plan.budget_only_tasks and not state.warmup_round_count
-    ):  # A late round is cheap and noisy.
-        previous = get_state(plan).squared_errors.get(output, squared_error)
-        squared_error = previous + compute_head_rate(settings, get_directive(plan).rate) * (
-            squared_error - previous
-        )
-    if state.label_deviation:  # The sum's noise can be far above a narrow label's variance.
-        label_variance = max(state.label_deviation * state.label_deviation, _MINIMUM_SQUARED_ERROR)
-        squared_error = min(squared_error, label_variance)
-        if state.warmup_round_count:
-            split_head(training_head).bias[0] = state.label_mean
+    squared_error = _estimate_squared_error(plan, output, state, squared_error_sum / subject_count)
+    if state.warmup_round_count and state.label_deviation:
+        split_head(training_head).bias[0] = state.label_mean
     if state.warmup_round_count:
         state = replace(state, label_variance=min(state.label_variance or math.inf, squared_error))
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
@@ -284,6 +274,18 @@ def _update_head(
         squared_error=squared_error,
         lending_tasks=prior.lending_tasks,
     )
+
+
+def _estimate_squared_error(plan: RoundPlan, output: str, state: TaskState, measurement: float) -> float:
+    """Under privacy budgets, late rounds are noisy, and the noise can exceed a narrow label's variance."""
+    squared_error = max(measurement, _MINIMUM_SQUARED_ERROR)
+    if get_task_name(output) in plan.budget_only_tasks and not state.warmup_round_count:
+        previous = get_state(plan).squared_errors.get(output, squared_error)
+        rate = compute_head_rate(_get_settings(plan, output), get_directive(plan).rate)
+        squared_error = previous + rate * (squared_error - previous)
+    if not state.label_deviation:
+        return squared_error
+    return min(squared_error, max(state.label_deviation * state.label_deviation, _MINIMUM_SQUARED_ERROR))
 
 
 def _compute_prior_weight(plan: RoundPlan, task: str, weight_sum: float) -> float:
