@@ -34,6 +34,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
+| | [series-curves](series-curves.md) | Fixed curves of each series, rates that follow the weights, and a U shape in the linear path |
 | | [bounded-ranges](bounded-ranges.md) | The size of the encoder's sum refuses no round |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |

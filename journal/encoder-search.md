@@ -1,6 +1,6 @@
 # Which features and encoder reach gradient boosting
 
-**State: a pooled screening. No built-in encoder has changed, and nothing here has run in a federation.**
+**State: a pooled screening. [series-curves](series-curves.md) has what ran in a federation.** The commit "Tune LightGBM on series summaries as the boosting baseline" removed its code.
 
 ## Problem
 

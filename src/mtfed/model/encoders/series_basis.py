@@ -1,7 +1,7 @@
 """Fixed nonlinear functions of a series, with which an input layer fits a curve for each code.
 
 A filter that all codes share cannot place a threshold or a U shape where one code needs it. Fixed functions
-can, and they need no rounds to be learned. journal/encoder-search.md has the alternatives.
+can, and they need no rounds to be learned. journal/series-curves.md has the alternatives.
 """
 
 from collections.abc import Sequence
@@ -17,9 +17,6 @@ _THRESHOLDS = (-1.5, -0.5, 0.5, 1.5)
 """In normal scores. The last and the mean value each have a sigmoid at each."""
 _SLOPE = 3.0
 _CHANGE_SLOPE = 8.0
-_CURVE_GAIN = 1.0
-_LAST_GAIN = 1.0
-_CHANGE_GAIN = 1.0
 _RECENCY_GAIN = 2.0
 _COUNT_GAIN = 0.7
 _TYPICAL_RECENCY, _OLDEST_RECENCY = 0.7, 0.5
@@ -59,12 +56,12 @@ class SeriesBasis:
         scores = (_compute_logarithms(1 + variations * values) - means) * scales
         curves = biases.add(scores[:2, None], alpha=_SLOPE).sigmoid_().sub_(biases.sigmoid())
         others = [
-            _LAST_GAIN * (channels[LAST] + channels[EXCESS]),
+            channels[LAST] + channels[EXCESS],
             _RECENCY_GAIN * (channels[RECENCY].clamp(min=_OLDEST_RECENCY) - _TYPICAL_RECENCY),
             _COUNT_GAIN * channels[RECENT_LOG_COUNT],
-            _CHANGE_GAIN * ((_CHANGE_SLOPE * (scores[0] - scores[2])).sigmoid_() - 0.5),
+            (_CHANGE_SLOPE * (scores[0] - scores[2])).sigmoid_() - 0.5,
         ]
-        return torch.cat([_CURVE_GAIN * curves.flatten(0, 1), torch.stack(others)]).T
+        return torch.cat([curves.flatten(0, 1), torch.stack(others)]).T
 
 
 def _estimate_variation(feature: FeatureSpec) -> float:
