@@ -1,6 +1,7 @@
 # Fixed curves of each series: definition version 4
 
-**State: in the product. It closes about 60% of the gap to boosting, and the goal is missed.** [Quality](../docs/quality.md#against-gradient-boosting) has the test scores.
+**State: in the product. The goal is missed.** On the test set, the mean gap to boosting falls from .024 to .009 at 12 sites, and from .030 to .018 at 120, against the published scores of version 3 on the same seeds. On 2012 it is .008, against .013 for version 3 with the new step gain and finishing.
+On `default` at 24 sites, the mean test score of three new seeds is .8007, against .8018 for version 3, and equal at round 9. [Quality](../docs/quality.md#against-gradient-boosting) has the test scores.
 
 ## Problem
 
