@@ -79,6 +79,9 @@ one was below every head's quorum. With that fixed, the site's rounds took 56 an
 samples, and 38% computes the paths' sums. A load of over 10 s still counts as a stall, by design, so a large site misses the round that
 opens during its nightly reload, unless a quorum needs it.
 
+`site export` no longer reads the events, but adapting a head embeds up to 200,000 rows twice and fits up to 12 priors. That took 44 CPU
+seconds with one hourly task of 120,000 rows, so six full tasks take minutes (calculated). Fewer rows would need a check of rare outcomes.
+
 ## Memory
 
 The mapped events count as resident once touched. They were released after every 64 rows, which made prediction fault on each

@@ -56,5 +56,6 @@ One replica and five sites as processes, with four nightly CSV appends while the
 |---|---|---|---|---|
 | PhysioNet 2019 as CSV, with only this change | 1 | .7619 | .7658 | .869, .871 |
 | The same, with definition version 4 too | 2 | .7681 | .7801 | .869, .882 |
+| PhysioNet 2012 as another tool's MEDS, likewise | 1 | .8120 | .8168 | |
 
 No task of seed 2 is lower. These are too few seeds to show a gain.
