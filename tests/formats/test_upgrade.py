@@ -18,6 +18,7 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.base import format_json
+from mtfed.protocol.configuration import ModelConfiguration
 from mtfed.protocol.endpoint import RELEASE, RELEASE_NUMBERS
 from mtfed.protocol.errors import RefusalReason, RequestError
 from mtfed.simulation.ports import HOST, reserve_ports
@@ -161,7 +162,8 @@ async def test_a_site_that_is_newer_than_its_replicas_is_told_so(tmp_path, port,
 
 
 async def test_an_earlier_release_rotates_no_credential(start_cluster):
-    cluster = await start_cluster()
+    """It cannot read a later definition version, and would stop before this check."""
+    cluster = await start_cluster(model=ModelConfiguration(version=3))
     released = ReleasedBuild(cluster.directory, RELEASE_0_3_1_COMMIT)
     tls_directory = cluster.replicas["replica-1"].paths.certificate.parent
     files = {path: path.read_bytes() for path in tls_directory.iterdir()}

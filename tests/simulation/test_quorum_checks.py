@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from mtfed.codec.linear_paths import FILTER_COUNT
 from mtfed.protocol.manifest import HeadRecord
 from mtfed.simulation.history.observer import RebuiltVersion
 from mtfed.simulation.history.quorums import check_quorums
@@ -103,7 +104,7 @@ def test_a_challenger_appears_only_when_a_cycle_starts():
 
 
 def create_path_fields(weights, bias=0.5):
-    row = np.array([*np.repeat(list(weights.values()), 6), bias, 4], np.float32)
+    row = np.array([*np.repeat(list(weights.values()), FILTER_COUNT), bias, 4], np.float32)
     return {"codes": tuple(weights), "path_rows": {"rare": row}, "vector_hashes": {"rare": "served"}}
 
 
