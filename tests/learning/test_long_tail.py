@@ -18,7 +18,7 @@ from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.migration.planning import plan_migration
-from mtfed.protocol.code_selection import count_path_codes
+from mtfed.protocol.code_selection import count_path_codes, list_path_features
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import DEFINITION_VERSION, FeatureSpec
 from mtfed.simulation.in_process import InProcessFederation
@@ -176,6 +176,11 @@ def test_appended_and_reordered_late_codes_preserve_the_predictions(tmp_path, fo
         atol=1e-3,
     )
     assert TAIL_TENSOR in [spec.name for spec in migrated.specification.layout.tensors]
+
+
+def test_a_linear_path_reads_the_age_and_the_first_codes_of_each_kind():
+    features = [*create_schema(1000), FeatureSpec(code="LAB", mean=0, std=1), FeatureSpec(code="MEDS_BIRTH")]
+    assert list_path_features(features) == features[: VALUED_COUNT + 224] + features[-2:]
 
 
 def test_a_derived_schema_starts_with_the_most_common_codes_if_it_has_a_tail():

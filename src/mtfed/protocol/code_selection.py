@@ -28,8 +28,12 @@ def mark_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> lis
     return [index in indexes for index in range(len(features))]
 
 
+def list_path_features(features: Sequence[FeatureSpec]) -> list[FeatureSpec]:
+    return [features[index] for index in sorted(_select_first_codes(features, PATH_LIMITS))]
+
+
 def count_path_codes(features: Sequence[FeatureSpec]) -> int:
-    return len(_select_first_codes(features, PATH_LIMITS))
+    return len(list_path_features(features))
 
 
 def _select_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> set[int]:

@@ -14,6 +14,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.learning.state import read_state
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.code_selection import list_path_features
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
@@ -39,6 +40,7 @@ class RebuiltVersion:
     starts_challenger: bool
     """Whether the round was the first of a later cycle."""
     codes: tuple[str, ...]
+    """Those that the linear paths read."""
     path_rows: dict[str, codec.Vector]
     """The row that predicts, of each linear path."""
 
@@ -140,7 +142,7 @@ def _rebuild_version(
                 for task in (model.challenger.heads if model.challenger else ())
             },
             starts_challenger=cycle is not None and cycle.phase == "start",
-            codes=tuple(feature.code for feature in specification.features),
+            codes=tuple(feature.code for feature in list_path_features(specification.features)),
             path_rows={task: path[0].copy() for task, path in model.linear_paths.items()},
         )
     )
