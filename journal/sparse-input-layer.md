@@ -101,7 +101,8 @@ matrices. One kernel from the events to the input layer would remove most of it,
 | Sparse batches | The dense ones cannot run at 50,000 codes. At 4,096, a prototype scored 55,400 rows a second in place of 11,300 |
 | An index by subject, results that are computed once, and limited validation subjects | With the next row, a round at 220,000 stays takes 14.1 s in place of 17.5, and the first 16.2 in place of 22.0. Five copies of that site, with 47 million rows, take 14.5 s |
 | A sparse product in place of a dense one on the 2,496 primary rows | 6.9 to 5.2 µs for a scored row. 40 local steps take 1.6 s in place of 2.1, also because frozen codes needed a second product. A batch with a quarter of its cells filled keeps the dense one |
-| Batches of 2,048 rows on a thread pool | With 8 threads on a machine with three runnable processes per core, 38,000 to 47,000 rows a second in place of the 23,000 to 26,000 of batches of 256 |
+| Batches of 2,048 rows on a thread pool | With 8 threads on a machine with three runnable processes per core, 38,000 to 47,000 rows a second in place of the 23,000 to 26,000 of batches of 256. With one process per core, 137,000 to 155,000 (three runs), against 33,000 on one thread |
 
 The 14 s are the heads' sample of 260,000 rows (8 s), their terms (1.4 s), validation (1.6 s), drawing (0.6 s) and the local steps (0.7 s), as shares of a profile. The bound is about 3 s.
 `thread_count` divides the first, and the row budget shortens it at continuous pace. Preparing the trainer for 47 million rows takes 18 s.
+These rounds had no linear path. Its terms are still dense, and took 38% of a round in a run with a million stays at one site.
