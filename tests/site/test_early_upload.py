@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
+from mtfed.protocol.configuration import ModelConfiguration
 from mtfed.protocol.rounds import Update
 from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
@@ -57,7 +58,8 @@ async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got
 
 
 async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort):
-    cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3)
+    model = ModelConfiguration(version=3)  # Its encoder segment fits into one burst of the link.
+    cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3, model=model)
     paths = sorted((small_cohort / "sites").iterdir(), key=lambda path: -measure_size(path))[:5]
     link = Link(uplink_kilobits_per_second=1000, downlink_kilobits_per_second=1000)
     async with run_link_shaper({"slow": link}) as shaper:
