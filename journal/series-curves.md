@@ -91,6 +91,12 @@ and an AUROC of about .72, at a gain of 1 as at 1.6. The noise of the path's gra
 
 Not built: evidence from the output of a related task's head, which the encoder has not fitted to this task's labels. It would need a further sum.
 
+## A finishing step that overshot
+
+On `hospital` at 24 sites, two new seeds gained .001 and .002 over version 3. In the third, `sepsis` fell from an AUROC of .867 to `no_evidence`. Its path's output was short and had a long tail, so the first
+Newton step on that scale was several times too long. The sums at that point stayed in the running means, and outweighed the later ones. A standardized coefficient of an outcome now rises by at most 1 in a round, and
+a replay of those rounds keeps .867. In a simulation of such heads, 17 of 40 had ended with a scale of 0, and none does now. The figures above predate this limit.
+
 ## What remains
 
 - **Kidney injury.** On the tuning rows, the ridge model has .803 and the federation .810. LightGBM has .812 with stumps, .819 with trees on the 14 channels, and .829 tuned on all 30. So the gap is spread over selecting inputs per task, interactions and features.

@@ -16,14 +16,15 @@ from tests.learning.linear_sites import BINARY, REGRESSION
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
+def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, path=None):
     """Return the bias and the scale of `outputs`. The first tenth of the subjects is for validation."""
     loss, generator, count = create_task_loss(task), np.random.default_rng([seed, 1]), len(labels) // 10
+    path_outputs = torch.tensor(np.zeros(len(labels)) if path is None else path)
     parts = [
         ScoredRows(
             head_outputs=torch.tensor(outputs[part]),
-            path_outputs=torch.zeros(len(labels[part])).double(),
-            fold_outputs=torch.zeros(len(labels[part])).double(),
+            path_outputs=path_outputs[part],
+            fold_outputs=path_outputs[part],
             targets=torch.tensor(labels[part]).double(),
             weights=torch.ones(len(labels[part])).double(),
             subject_indexes=torch.arange(len(labels[part])),
@@ -36,7 +37,7 @@ def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO):
         "head": TaskState(row_ratio=1, output_mean=outputs.mean(), output_variance=outputs.var()),
         "event_count": len(labels) * min(labels.var(), 0.25),
     }
-    state = start_finishing(0, squared_error=labels.var(), has_path=False, **options)
+    state = start_finishing(0, squared_error=labels.var(), has_path=path is not None, **options)
     for _ in range(ROUND_COUNT):
         terms, sums = [compute_finishing_terms(state, loss, part) for part in parts], {}
         for field, bound in BOUNDS.items():
@@ -92,3 +93,15 @@ def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_t
     )
     ratios = [expit(bias + scale * outputs).mean() / labels.mean() for bias, scale in heads]
     assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
+
+
+def test_a_short_path_with_a_long_tail_does_not_cost_a_rare_outcome_its_head():
+    """The first Newton step on the path's scale would be several times too long."""
+    scales = []
+    for seed in range(10):
+        generator = np.random.default_rng(seed)
+        tail = 1.5 * (generator.gamma(0.3, size=12_000) - 0.3)
+        outputs = -5.5 + tail + generator.normal(size=len(tail))
+        labels = draw_labels(BINARY, outputs, generator)
+        scales.append(finish_head(BINARY, outputs, labels, seed=seed, path=0.1 * tail)[1])
+    assert min(scales) > 0.4, scales

@@ -50,6 +50,9 @@ _PATH_LIMITS = {False: 3.0, True: 10.0}
 """By `is_continuous`, in standard deviations of the path's output. A long stay's counts can be extreme."""
 _MAXIMUM_TAIL_FACTOR = 4.0
 _MAXIMUM_HEAD_SCALE = 1.5
+_MAXIMUM_SCALE_STEP = 1.0
+"""The largest rise of an outcome's standardized coefficient in a round. From a small scale, a Newton step
+overshoots a rare outcome's, and the sums at that point would then outweigh all later ones."""
 _PRIOR_SCALES = (0.2, 0.1)
 """Of the Cauchy priors of the path's and the head's standardized coefficient, times the root of the mean
 curvature. The square of that product is about the fraction of a constant's loss that it removes."""
@@ -236,6 +239,10 @@ def advance_finishing(
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
         memorization=task_weight * min(1 / _MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE / events_per_code),
     )
+    if not task_type.is_continuous:
+        previous = multiply_arrays(factor.T, np.array(state.coefficients))[1:]
+        scales = previous + (scales - previous) / max(max(scales - previous) / _MAXIMUM_SCALE_STEP, 1)
+        fold_scale = min(fold_scale, factor[1, 1] * state.fold_coefficients[1] + _MAXIMUM_SCALE_STEP)
     if state.round_count + 1 == ROUND_COUNT and evidence < MINIMUM_EVIDENCE:
         scales = np.zeros(2)
 
