@@ -91,3 +91,33 @@ row. Now they are released after 2,048 subjects, or about 1 GB.
 
 Each 2,500 stays have their own random stream, so memory is constant, and any machine writes its own sites. One million stays take 157
 CPU seconds and 1.4 GB. Each logit is a function of the events so far, so `LargeCohort.draw_shard` also gives the best possible score.
+
+## The main job at a million stays
+
+24 site processes, one replica, 1 Mbps links, "small", 50,000 codes and default settings, in one run with seed 1. 240 sites did not fit
+beside the other load. It ran before the local steps grew with the data, so each site took 10. All 24 updates were in all 30 versions. A round
+took 30 to 105 s on the overloaded machine, so the times are no result: version 17 came at 15 minutes.
+
+The baseline is LightGBM with 6 leaves and early stopping, otherwise untuned, on at most about 100,000 rows of a task. That is all rows of
+the less common tasks, and only a sample of the five common ones, whose baselines are therefore too low.
+
+| AUROC or R² | Baseline's rows | Baseline | Version 17 | Version 30 |
+|---|---|---|---|---|
+| `delirium` | 32,441 | .728 | .724 | .726 |
+| `discharge_home` | 32,267 | .725 | .700 | .705 |
+| `drug_reaction` | 32,281 | .739 | .741 | .748 |
+| `hypoglycemia` | 32,160 | .737 | .739 | .745 |
+| `icu_transfer` | 18,411 | .750 | .774 | .778 |
+| `kidney_injury` | 99,872 | .788 | .773 | .779 |
+| `length_of_stay` | 99,839 | .308 | .260 | .275 |
+| `mortality` | 100,037 | .852 | .841 | .846 |
+| `peak_lactate` | 32,548 | .384 | .249 | .267 |
+| `pulmonary_embolism` | 21,709 | .769 | .790 | .796 |
+| `readmission` | 100,128 | .704 | .699 | .703 |
+| `respiratory_failure` | 10,765 | .765 | .793 | .796 |
+| `sepsis_hourly` | 100,051 | .842 | .844 | .850 |
+| `septic_shock` | 294 | .616 | .671 | .682 |
+
+**The goal of .02 on every task is missed.** 11 of 14 tasks reach it from version 12 on, and 12 from version 28. Both regressions stay far
+below, by .033 and .117. They were still rising at version 30. Their labels have the least noise, so a model that is too coarse or too briefly
+trained would show there first; that is a guess, which more local steps would test.
