@@ -31,7 +31,39 @@ A fast link's site used all of the 8 s that the plan allowed, which was the rest
 
 A step is divided by its gradient's RMS, so a smaller batch moves less. The earlier finding that batches of 64 cost a round came from that: the largest sites lost half of their weight. The site now scales its delta by the root of the ratio.
 
-RESULTS
+These runs are in one process, once each, with masks and noise. "40m" has 4,096 gates and rescaled steps unless marked. Cells are the mean / the worst margin over the target, in thousandths.
+
+| `default` 4, 240 sites | Encoder version | Update | Version 6 | 8 | 10 | 12 |
+|---|---|---|---|---|---|---|
+| 384 buckets, all rows | 3 | 120 kB | 3 / -28 | 8 / -9 | 10 / -3 | 11 / -1 |
+| The same with batches of 64 or 128, and 2,048 head rows at 1 Mbps | 3 | 120 kB | 2 / -31 | 7 / -7 | 9 / -5 | 11 / -2 |
+| That without the longer step, and with 3 bits down | 3 | 120 kB | -1 / -35 | | | |
+| 1,952 buckets, all rows | 4 | 419 kB | 5 / -14 | 9 / 0 | 12 / 2 | 13 / 5 |
+| 384 buckets and those rows | 4 | 161 kB | 3 / -21 | 8 / -6 | 11 / -3 | 11 / -3 |
+| That with the step doubled for five rounds | 4 | 161 kB | 5 / -11 | 9 / -5 | 10 / -4 | 11 / -5 |
+| The product's budgets, another seed: the worst margin | 4 | | -31 | -9 | -4 | -1 |
+
+**The smaller subspace is not free.** With 1,952 buckets this cohort is at target from version 9. With 384, one rare task was still 0.001 to 0.003 short at version 12 in every run. The row limits cost little. The doubled early step leads at first and ends worse, so it is not used.
+On `hospital` 3, all of 384, 832 and 1,952 buckets are at target from version 8, with a worst margin of 9, 8 and 11 at version 11.
+
+| Real data, the mean score | Before | After | The worst task |
+|---|---|---|---|
+| `natural`, 12 sites, full size, version 14; 384 buckets without the longer step | 0.739 | 0.737 | -0.008 |
+| `natural`, 120 sites, versions 10 to 12; with the row limits too | 0.763 | 0.758 | -0.022, `sepsis_next_12h`. The others are within 0.004 |
+
+384 stays, because a round at 1 Mbps is 3.3 s shorter (calculated), but the choice is open: the runs of 832 buckets on `default` 4, and those at full size with 240 sites, did not finish. `codec.uplink_bits = 0.08` restores the former size.
+
+## On real processes
+
+26 sites on a core each of one quiet AMD EPYC machine, with three replicas, a crash in every round and one loss of the leader. Both builds had the time budget of 100 or more members. These are three alternating runs, of 5 and 8 rounds.
+
+| Seconds | Median round | Training: median / slowest | Upload | Download | Median sync time |
+|---|---|---|---|---|---|
+| 5e7e6b94 | 16.5, 17.1, 17.7 | 5 to 8 / 9 to 18 | 3.7 | 1.8 | 5.8 |
+| bd2a7660 | 11.4, 11.6, 11.9 | 5 to 7 / 8 to 13 | 0.4 | 1.1 | 1.6 to 1.7 |
+
+**The goal is missed there, by the training.** That CPU has no AMX, and its times are those of the float32 path, where the smallest batches alone exceed the target time. Everything else takes about 2 s. With AMX, the round is about 5 s (calculated from the phases; never timed on a quiet machine).
+1 Mbps sites were in 97 to 98% of their rounds, against 100%, and a site's peak memory rose from 1.1 to 2.1-2.5 GB. The likely cause of both is that a round no longer waits for a restarted site, so that more of this small federation's heads were stale and had anchors. Neither was checked.
 
 ## Overlap
 
