@@ -13,6 +13,7 @@ from mtfed.protocol.rounds import Update
 from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
 from mtfed.simulation.network.shaper import run_link_shaper
+from mtfed.simulation.synthetic.synthesis import synthesize_cohort
 from mtfed.site.compute import run_computation
 from mtfed.site.egress_log import read_records
 from mtfed.site.link import LinkEstimator
@@ -57,14 +58,16 @@ async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got
     assert equal_fraction < 0.02 if is_repaired else equal_fraction == 1
 
 
-async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort):
+async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort, tmp_path):
     model = ModelConfiguration(version=3)  # Its encoder segment fits into one burst of the link.
     cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3, model=model)
-    paths = sorted((small_cohort / "sites").iterdir(), key=lambda path: -measure_size(path))[:5]
+    synthesize_cohort(tmp_path / "large", site_count=10, subject_count=12_000, includes_test_set=False)
+    large = max((tmp_path / "large" / "sites").iterdir(), key=measure_size)
+    others = sorted((small_cohort / "sites").iterdir(), key=measure_size)[-4:]
     link = Link(uplink_kilobits_per_second=1000, downlink_kilobits_per_second=1000)
     async with run_link_shaper({"slow": link}) as shaper:
-        slow = SiteOptions(data_directory=paths[0], proxy_url=shaper.proxy_urls["slow"])
-        await cluster.add_sites({"slow": slow} | {path.name: path for path in paths[1:]})
+        slow = SiteOptions(data_directory=large, proxy_url=shaper.proxy_urls["slow"])
+        await cluster.add_sites({"slow": slow} | {path.name: path for path in others})
         await cluster.wait_for_version(3)
     assert "slow" in await list_contributors(cluster, 3)
     round_number = (await cluster.admin.get_manifest(3)).round_number
@@ -75,6 +78,7 @@ async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, sma
         and record.path in (site_api.UPLOAD_PREFIX.path, site_api.UPLOAD.path)
         and record.message["round_number"] == round_number
     )
+    assert (prefix.path, piece.path) == (site_api.UPLOAD_PREFIX.path, site_api.UPLOAD.path)
     assert prefix.message["data"]["size"] == piece.message["offset"] > 2 * piece.message["data"]["size"]
 
 
