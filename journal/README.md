@@ -36,11 +36,13 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
 | | [series-curves](series-curves.md) | Fixed curves of each series, rates that follow the weights, and a U shape in the linear path |
 | | [bounded-ranges](bounded-ranges.md) | The size of the encoder's sum refuses no round |
+| | [sparse-input-layer](sparse-input-layer.md) | 50,000 codes, and a round at a large site |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |
+| | [federated-evaluation](federated-evaluation.md) | Evaluating a version across the alliance |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
 | | [event-leaks](event-leaks.md) | Dates, missing times, label columns and text results |
@@ -55,6 +57,12 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [import-batches](import-batches.md) | Imports as batches |
 | | [migration-of-imported-directories](migration-of-imported-directories.md) | Migrating imported directories to stored rules |
 | | [suspect-input](suspect-input.md) | Marking one patient's suspect input |
+| | [import-speed](import-speed.md) | A faster import, into less disk |
+| | [large-sites](large-sites.md) | One site with a million stays |
+| | [midnight-and-earlier-exports](midnight-and-earlier-exports.md) | 00:00 in whole-hour data, and the scores of earlier exports |
+| | [omop-and-fhir](omop-and-fhir.md) | Importing OMOP and FHIR |
+| | [result-versions](result-versions.md) | Versions of a result, the order of exports, and lasting erasure |
+| | [task-definitions](task-definitions.md) | Shared task definitions |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
 | | [replication-traffic](replication-traffic.md) | Moving updates between replicas |
@@ -90,6 +98,12 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [pinned-quorum-tasks](pinned-quorum-tasks.md) | One rule for quorums: a site's tasks are pinned |
 | | [late-reconnection](late-reconnection.md) | Rounds ended before their sites could reconnect |
 | | [one-protocol-version](one-protocol-version.md) | One protocol version, and a status that is true during an upgrade |
+| | [accounts](accounts.md) | Accounts, roles and the history of changes |
+| | [drain](drain.md) | Restarting while a replica is down for maintenance |
+| | [key-holder-regions](key-holder-regions.md) | Key holders in different regions |
+| | [manifest-header](manifest-header.md) | A manifest's header, and proofs |
+| | [partial-sums](partial-sums.md) | Updates on a majority, and partial sums |
+| | [worker-processes](worker-processes.md) | Worker processes and admission control |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
 | | [site-export](site-export.md) | Exporting at a site |
@@ -97,10 +111,12 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
 | | [installation](installation.md) | Installing by role |
 | | [kernel-cache](kernel-cache.md) | Compiled kernels after an upgrade or a corruption |
+| | [online-scoring](online-scoring.md) | Scoring one patient |
 | Simulation | [simulator-processes](simulator-processes.md) | 1,000 real site processes on one machine |
 | | [link-shaping](link-shaping.md) | Link shaping and the load generator |
 | | [fault-injection](fault-injection.md) | Injecting faults without root |
 | | [history-checker](history-checker.md) | Judging the promises from the clients' side |
+| | [cheap-simulated-sites](cheap-simulated-sites.md) | Thousands of simulated sites on one machine |
 | Reviews | [independent-fault-check](independent-fault-check.md) | The promises under real faults |
 | | [conformance-check](conformance-check.md) | The code against the documentation of etcd, HTTP, MEDS and its libraries |
 | | [input-check](input-check.md) | New files of each kind that was misread or refused |
