@@ -104,7 +104,8 @@ def test_a_cycle_predicts_the_true_risks_and_its_export_adapts_to_a_site(tmp_pat
         predict_probabilities(federation.definition, load_export(tmp_path / name).model, "cause")[:, 0].mean()
         for name in ("export", "adapted")
     )
-    assert shared == pytest.approx(0.45, abs=0.03) and adapted < 0.32
+    expected = compute_true_probabilities("cause", HOLDOUT.features[..., 0])[:, 0].mean()
+    assert shared == pytest.approx(expected, abs=0.03) and adapted < 0.32
 
 
 def test_sites_with_privacy_budgets_finish_every_output(tmp_path):
