@@ -12,6 +12,7 @@ from mtfed.model.inference.export import load_export
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
 from mtfed.simulation.cluster import run_cluster
+from mtfed.simulation.processes.arguments import REVOKED_EXIT_CODE
 from tests.admin.commands import read_json, run_command
 from tests.admin.federation import (
     BACKUP_VERSION,
@@ -53,8 +54,12 @@ async def test_add_a_task_and_revoke_a_site(cluster, tmp_path, sites_directory):
     await run_command("admin", "revoke", "alpha")
     status = await read_json("status")
     assert (status["is_paused"], status["current_round"], status["latest"]["version"]) == (True, None, 2)
-    await cluster.sites["alpha"].kill()
     await run_command("admin", "resume")
+    assert await cluster.sites["alpha"].wait() == REVOKED_EXIT_CODE
+    log = cluster.sites["alpha"].log_path.read_text()
+    assert (
+        log.endswith("error: site alpha is revoked; it needs a new invitation\n") and "Traceback" not in log
+    )
     await cluster.wait_for_version(6)
 
     manifest = await read_json("versions", 6)

@@ -25,17 +25,24 @@ from tests.site.federation import wait_for_installation, wait_until
 TASKS = {"mortality": TaskSettings(type="binary"), "readmission": TaskSettings(type="binary")}
 
 
-async def train_until_converged(cluster):
-    """Return the latest version, after which no round opens."""
+async def train_until_converged(cluster, *, reason=None):
+    """Wait for the end of a cycle with `reason`, or any. Return the latest version; no round follows it."""
 
     async def has_converged():
         cycle = (await cluster.admin.get_status()).cycle
-        return cycle and cycle.state == "converged" and not cycle.is_forgetting
+        return (
+            cycle
+            and cycle.state == "converged"
+            and not cycle.is_forgetting
+            and reason in (None, cycle.reason)
+        )
 
     await apply_settings(cluster, last_version=10**9)
     await wait_until(has_converged, timeout_seconds=300)
-    version = (await cluster.admin.get_latest()).version + 3
-    await train_until(cluster, version)
+    async with cluster.hold_rounds():  # Otherwise the rounds could pass `version` before it is applied.
+        version = (await cluster.admin.get_latest()).version + 3
+        await apply_settings(cluster, last_version=version)
+    await cluster.wait_for_version(version)
     return await cluster.admin.get_latest()
 
 

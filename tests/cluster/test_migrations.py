@@ -38,6 +38,7 @@ from mtfed.site.versions.retained import RetainedVersion
 from mtfed.storage.files import write_atomically
 from mtfed.storage.records import get_step_key
 from tests.cluster.test_slow_sites import wait_until_awaited_alone
+from tests.coordinator.clusters import apply_settings
 from tests.formats.sample import run_in_background
 from tests.site.federation import get_site_status, list_installations, wait_for_installation, wait_until
 from tests.support.commands import invoke_successfully
@@ -223,6 +224,9 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
     await apply_changes(cluster, last_version=3, round_seconds=3600)
     await wait_until_awaited_alone(cluster, "endless")
     await apply_changes(cluster, features=features)
+    await apply_settings(cluster, retained_round_count=8)
+    status = await cluster.admin.get_status()
+    assert (status.settings.retained_round_count, status.has_pending_migration) == (8, True)
     assert "cancels the pending change" in await apply_changes(cluster, features=changed)
     assert not (await cluster.admin.get_status()).has_pending_migration
     await apply_changes(cluster, features=features)

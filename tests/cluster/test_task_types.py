@@ -7,7 +7,7 @@ import polars as pl
 import mtfed
 from mtfed.admin.audit import audit_federation
 from mtfed.data.schema import read_features
-from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.learning import CycleReason, TaskSettings
 from tests.admin.commands import run_command
 from tests.cluster.test_challengers import train_until_converged
 from tests.cluster.test_migrations import apply_changes, assert_promises_hold, create_absent_features
@@ -42,7 +42,7 @@ async def test_all_types_converge_through_a_migration_and_are_exported(start_clu
     await train_until_converged(cluster)
     features = (*create_absent_features(3), *read_features(small_cohort / "features.csv"))
     await apply_changes(cluster, features=features, last_version=10**9)
-    await train_until_converged(cluster)
+    await train_until_converged(cluster, reason=CycleReason.MIGRATION)
     assert (await cluster.admin.get_status()).cycle.gains.keys() == TASKS.keys()
     assert (await audit_federation(cluster.admin)).violations == ()
     await assert_promises_hold(cluster)

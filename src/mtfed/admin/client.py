@@ -186,9 +186,11 @@ class AdminClient(Archive):
         await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
     async def apply_settings(self, settings: Settings) -> None:
-        """Apply `settings` to the current model. This cancels a pending migration."""
-        manifest = await self.get_manifest()
-        await self.apply_model(settings, b"", base_specification_version=manifest.specification_version)
+        """Apply `settings`. The model, and any pending migration of it, stay as they are."""
+        request = admin_api.ApplyModelRequest(
+            settings=settings, base_specification_version=None, migration=b""
+        )
+        await self.execute_command(admin_api.APPLY_MODEL, request)
 
     async def apply_model(
         self, settings: Settings, migration: bytes, *, base_specification_version: int

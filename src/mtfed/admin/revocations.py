@@ -155,6 +155,11 @@ def record_pending_revocation(
     return restore_record
 
 
+def has_revocation(admin: AdminDirectory, site_id: str) -> bool:
+    """Return whether the site has ever been revoked. The record precedes the command."""
+    return _get_record_path(admin.revocation_directory, site_id).exists()
+
+
 def list_valid_invitations(admin: AdminDirectory) -> list[IssuedInvitation]:
     """Return each site's newest invitation, unless a revocation has followed it."""
     revocations = {item.site_id: item for item in _read_records(admin.revocation_directory, Revocation)}

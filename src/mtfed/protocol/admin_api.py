@@ -66,8 +66,11 @@ class ApplyModelRequest(Struct, frozen=True, kw_only=True):
     """Sets the settings and the migration that follow the current round. The quorums are computed anew."""
 
     settings: Settings
-    base_specification_version: Count
-    """The request is refused unless the latest version has this `Manifest.specification_version`."""
+    base_specification_version: Count | None
+    """The request is refused unless the latest version has this `Manifest.specification_version`.
+
+    None changes only the settings: `migration` is ignored, and a pending one stays.
+    """
     migration: bytes
     """The step. If it is empty, the model keeps its specification."""
 

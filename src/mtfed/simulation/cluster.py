@@ -125,7 +125,7 @@ class LocalCluster:
                 policy=options.policy,
                 shares_models=self._options.shares_models,
             )
-            self.sites[name] = Site(self._site_launcher, arguments)
+            self.sites[name] = Site(self._site_launcher, arguments, self.admin.directory)
 
     async def enroll_sites(self, names: Sequence[str]) -> None:
         await self._site_launcher.start()

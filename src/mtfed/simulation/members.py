@@ -8,8 +8,10 @@ from pathlib import Path
 import psutil
 
 from mtfed.admin.client import AdminClient
+from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.revocations import has_revocation
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths, Service
-from mtfed.simulation.processes.arguments import ReplicaArguments, SiteArguments
+from mtfed.simulation.processes.arguments import REVOKED_EXIT_CODE, ReplicaArguments, SiteArguments
 from mtfed.simulation.processes.launcher import ChildProcess, Launcher
 from mtfed.site.configuration import Policy
 from mtfed.site.state import SiteState
@@ -59,10 +61,18 @@ def list_api_ports(replicas: Iterable[Replica]) -> frozenset[int]:
 
 
 class Site(Member):
-    def __init__(self, launcher: Launcher, arguments: SiteArguments) -> None:
+    def __init__(self, launcher: Launcher, arguments: SiteArguments, admin_directory: AdminDirectory) -> None:
         super().__init__(launcher, SITE_MODULE, arguments)
         self.arguments = arguments
         self.state = SiteState(arguments.state_directory)
+        self._admin_directory = admin_directory
+
+    @property
+    def has_crashed(self) -> bool:
+        """A site that the administrator has revoked exits by itself."""
+        return super().has_crashed and not (
+            self.exit_code == REVOKED_EXIT_CODE and has_revocation(self._admin_directory, self.name)
+        )
 
     def list_processes(self) -> list[psutil.Process]:
         """A site has no descendants, and searching for them would take time quadratic in the site count."""

@@ -49,9 +49,12 @@ class Migrator:
         """Store the migration, and return the change that replaces the settings and any pending migration."""
         view, migration_hash = self._view, hash_bytes(request.migration)
         conditions = view.get_conditions(SETTINGS_KEY)
-        result = CommandResult(has_dropped_migration=bool(view.settings.migration_hash))
         description = describe_settings(view.settings.settings, request.settings)
-        record = replace(create_settings_record(view.settings, request.settings), migration_hash=UNSET)
+        record = create_settings_record(view.settings, request.settings)
+        if request.base_specification_version is None:
+            return Change(description=description, puts={SETTINGS_KEY: encode(record)}, conditions=conditions)
+        result = CommandResult(has_dropped_migration=bool(record.migration_hash))
+        record = replace(record, migration_hash=UNSET)
         specification_version = (await self._history.get_manifest(view.round.latest)).specification_version
         if specification_version != request.base_specification_version:
             # An earlier command may have scheduled the same migration, so that only the settings remain.

@@ -7,6 +7,9 @@ from mtfed.protocol.site_api import Invitation
 from mtfed.simulation.processes.control import Control
 from mtfed.site.configuration import Policy
 
+REVOKED_EXIT_CODE = 77
+"""A site's process ends with it when a replica refuses the site as revoked."""
+
 
 class ReplicaArguments(Struct, frozen=True, kw_only=True):
     control: Control

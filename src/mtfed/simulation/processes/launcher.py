@@ -133,7 +133,11 @@ class ChildProcess:
     @property
     def has_crashed(self) -> bool:
         """Whether the process exited without a call of `kill` or `stop`."""
-        return self._exit is not None and self._exit.done() and not self._is_exit_expected
+        return self.exit_code is not None and not self._is_exit_expected
+
+    @property
+    def exit_code(self) -> int | None:
+        return self._exit.result().exit_code if self._exit is not None and self._exit.done() else None
 
     async def start(self) -> None:
         assert not self.is_running
@@ -162,7 +166,8 @@ class ChildProcess:
         """Send SIGTERM, as a service manager would, and return the exit code."""
         if self.is_running:
             self._is_exit_expected = True
-            os.kill(self.pid, signal.SIGTERM)
+            with contextlib.suppress(ProcessLookupError):  # Its exit may not be reported yet.
+                os.kill(self.pid, signal.SIGTERM)
         return await self.wait()
 
     def pause(self) -> None:

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from mtfed import codec
 from mtfed.data.features.channels import compile_channel_kernel
 from mtfed.protocol.base import decode, encode
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.history.installations import record_installations
 from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
-from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
+from mtfed.simulation.processes.arguments import REVOKED_EXIT_CODE, EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import emulate_clock, record_steps
 from mtfed.simulation.processes.shared_models import share_models
 from mtfed.simulation.registration import register_tasks
@@ -54,7 +54,13 @@ def run_process(argument: bytes) -> None:
     emulate_clock(site.control)
     if site.shares_models:
         share_models(site.control, progress.report_progress)
-    asyncio.run(run_site(site.state_directory, progress=progress, has_paired_noise=True))
+    try:
+        asyncio.run(run_site(site.state_directory, progress=progress, has_paired_noise=True))
+    except RequestError as error:
+        if error.code is not ErrorCode.REVOKED:
+            raise
+        print(f"error: {error}", file=sys.stderr)
+        os._exit(REVOKED_EXIT_CODE)
 
 
 def enroll_sites(argument: bytes) -> None:
