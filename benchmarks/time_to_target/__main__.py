@@ -1,7 +1,6 @@
-"""`python -m benchmarks.time_to_target run | launch | compare | rounds | report`."""
+"""`python -m benchmarks.time_to_target run | launch | compare | rounds | score | report`."""
 
 import asyncio
-import shutil
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -12,6 +11,7 @@ import typer
 from benchmarks.time_to_target.launch import Checkout, compare_checkouts, run_machines
 from benchmarks.time_to_target.machines import Machine
 from benchmarks.time_to_target.plan import Plan
+from benchmarks.time_to_target.profile import print_profile
 from benchmarks.time_to_target.records import TARGET_FILE_NAME, read_records
 from benchmarks.time_to_target.timing import Timing
 from mtfed.admin.addresses import parse_addresses
@@ -68,24 +68,16 @@ def run_machine(
         crash_round_count=round_count if crash_round_count is None else crash_round_count,
         leader_crash_round=leader_crash_round,
         restart_seconds=restart_seconds,
-        first_scored_version=first_scored_version,
         workload=workload and read_toml(workload, Workload),
     )
     if index >= (machine_count := len(plan.replicas) + site_count):
         raise typer.BadParameter(f"--index is {index}; it must be below {machine_count}")
-    scores_versions = scores_versions and not workload
     machine = Machine(plan, index, output_directory.absolute())
-    asyncio.run(machine.run_benchmark(scores_versions=scores_versions))
-    if index > 0:
-        return
-    target_path = machine.results_directory / TARGET_FILE_NAME
-    if scores_versions and target:
-        shutil.copy(target, target_path)
-    elif scores_versions:
-        from benchmarks.time_to_target.scoring import write_target  # Imports PyTorch.
-
-        write_target(plan, output_directory / "pooled-cohort", target_path)
-    print_report(machine.results_directory)
+    asyncio.run(machine.run_benchmark())
+    if index == 0 and scores_versions and not workload:
+        score_run(machine.results_directory, target, first_scored_version)
+    elif index == 0:
+        print_report(machine.results_directory)
 
 
 @app.command("launch", context_settings=_FORWARDS_OPTIONS)
@@ -161,6 +153,19 @@ def count_rounds(
     )
 
 
+@app.command("score")
+def score_run(
+    results_directory: Path,
+    target: Annotated[Path | None, typer.Option(help="As for run.")] = None,
+    first_scored_version: Annotated[int, typer.Option(min=1, help="As for run.")] = 1,
+) -> None:
+    """Score the versions of a run with --no-scores, on any machine, and print the report."""
+    from benchmarks.time_to_target.scoring import write_scores  # Imports PyTorch.
+
+    write_scores(results_directory, target_path=target, first_version=first_scored_version)
+    print_report(results_directory)
+
+
 @app.command("report")
 def print_report(results_directory: Path) -> None:
     """Print the report again from the results directory of machine 0."""
@@ -171,6 +176,7 @@ def print_report(results_directory: Path) -> None:
         timing.print_rounds()
         timing.print_round_quantiles()
         timing.print_link_classes()
+        print_profile(timing)
     timing.print_replicas()
     if (results_directory / TARGET_FILE_NAME).exists():
         from benchmarks.time_to_target.scoring import print_scores  # Imports PyTorch.

@@ -5,20 +5,27 @@ import contextlib
 import io
 import shutil
 import tarfile
+import timeit
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.speed.cluster import update_federation
 from benchmarks.time_to_target.exchange import Exchange, serve_directory
 from benchmarks.time_to_target.member import (
-    SAMPLE_INTERVAL_SECONDS,
     MemberProcess,
     append_samples,
     run_in_background,
 )
 from benchmarks.time_to_target.plan import Plan
-from benchmarks.time_to_target.records import LABEL_COUNTS_FILE_NAME, ROUNDS_FILE_NAME, SiteRecord
+from benchmarks.time_to_target.records import (
+    HISTORY_FILE_NAME,
+    LABEL_COUNTS_FILE_NAME,
+    ROUNDS_FILE_NAME,
+    History,
+    SiteRecord,
+)
 from mtfed.admin.addresses import select_listen_host
 from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
@@ -31,9 +38,11 @@ from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.state import SiteState
 from mtfed.site.versions.store import read_installed_version
+from mtfed.storage.records import get_step_key
 
 _CLUSTER_FILE_NAME = "cluster.tar"
 _ADMIN_TIMEOUT_SECONDS = 600.0
+_POLL_INTERVAL_SECONDS = 1.0
 
 
 class Machine:
@@ -45,7 +54,7 @@ class Machine:
         self.results_directory = directory / "results"
         """On the first machine, it receives the records of all machines."""
 
-    async def run_benchmark(self, *, scores_versions: bool) -> None:
+    async def run_benchmark(self) -> None:
         plan = self._plan
         self.cohort_directory.mkdir(parents=True)
         async with contextlib.AsyncExitStack() as stack:
@@ -60,7 +69,7 @@ class Machine:
             with tarfile.open(fileobj=io.BytesIO(data)) as archive:
                 archive.extractall(self._cluster_directory, filter="data")
             if (site_index := self._index - len(plan.replicas)) < 0:
-                await self._run_replica(scores_versions)
+                await self._run_replica()
             elif plan.workload:
                 await self._run_shard(site_index)
             else:
@@ -80,7 +89,7 @@ class Machine:
         base_name = (self.results_directory / _CLUSTER_FILE_NAME).with_suffix("")
         shutil.make_archive(str(base_name), "tar", self._cluster_directory)
 
-    async def _run_replica(self, scores_versions: bool) -> None:
+    async def _run_replica(self) -> None:
         plan, name = self._plan, self._plan.replicas[self._index].name
         member = MemberProcess(
             name,
@@ -100,20 +109,25 @@ class Machine:
                 await self._exchange.put_record(ROUNDS_FILE_NAME, rounds)
                 label_counts = {site.site_id: site.label_counts for site in (await admin.get_status()).sites}
                 await self._exchange.put_record(LABEL_COUNTS_FILE_NAME, label_counts)
-            evaluations = []
-            if scores_versions:
-                from benchmarks.time_to_target.scoring import score_versions  # Imports PyTorch.
-
-                versions = range(plan.first_scored_version, plan.round_count + 1)
-                own_versions = versions[self._index :: len(plan.replicas)]
-                evaluations = await score_versions(plan, admin, own_versions, self.cohort_directory)
-            await self._exchange.put_record(f"scores-{name}.json", evaluations)
-            # Scoring needs a majority of the replicas, and the other machines need the first one's server.
-            for replica in plan.replicas:
-                await self._exchange.wait_for_file(f"scores-{replica.name}.json")
+                await self._exchange.put_record(HISTORY_FILE_NAME, await self._fetch_history(admin))
+            # The first machine needs a majority of the replicas, and the others need its server.
+            await self._exchange.wait_for_file(HISTORY_FILE_NAME)
             await self._exchange.put_record(f"finished-{name}", None)
             for replica in plan.replicas if self._index == 0 else ():
                 await self._exchange.wait_for_file(f"finished-{replica.name}")
+
+    async def _fetch_history(self, admin: AdminClient) -> History:
+        plan = self._plan
+        records = [(await admin.get_version(version)) for version in range(plan.round_count + 1)]
+        return History(
+            variant=plan.variant,
+            seed=plan.seed,
+            site_count=plan.site_count,
+            subject_count=plan.subject_count,
+            encoder=plan.encoder,
+            records=records,
+            steps=[await admin.get_blob(get_step_key(record)) for record in records[1:]],
+        )
 
     async def _start_rounds(self, admin: AdminClient) -> None:
         """Wait until every site holds version 0. `minimum_site_count` ignores the sites without a task."""
@@ -132,6 +146,7 @@ class Machine:
             crash_points=plan.list_site_crashes(site_index),
             restart_seconds=plan.restart_seconds,
         )
+        core_gigaflops = _measure_gigaflops()
         plan.create_cohort().write_site(self.cohort_directory, site_index)
         async with run_link_shaper({name: link}) as shaper:
 
@@ -146,8 +161,10 @@ class Machine:
                 await _wait_for_version(state, 0)
                 await self._exchange.put_record(f"ready-{site_index}", None)
                 await _wait_for_version(state, plan.round_count)
-                await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)  # The last event follows the installation.
-        record = SiteRecord(member=member.create_record(), link=link, byte_samples=byte_samples)
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)  # The last event follows the installation.
+        record = SiteRecord(
+            member=member.create_record(), link=link, byte_samples=byte_samples, core_gigaflops=core_gigaflops
+        )
         await self._exchange.put_record(self._get_record_name(site_index), record)
 
     async def _enroll_site(self, name: str, state: SiteState, proxy_url: str) -> None:
@@ -177,7 +194,12 @@ class Machine:
         return f"{'shard' if self._plan.workload else 'site'}-{site_index}.json"
 
 
+def _measure_gigaflops() -> float:
+    matrix = np.ones((1000, 1000), np.float32)
+    return round(2 / min(timeit.repeat(lambda: matrix @ matrix, number=1, repeat=10)), 1)
+
+
 async def _wait_for_version(state: SiteState, version: int) -> None:
     epoch = state.read_epoch()
     while not (installed := read_installed_version(state, epoch)) or installed.record.version < version:
-        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

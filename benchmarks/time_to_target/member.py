@@ -21,7 +21,7 @@ from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.records import Event
 from mtfed.simulation.processes.launcher import describe_log
 
-SAMPLE_INTERVAL_SECONDS = 1.0
+SAMPLE_INTERVAL_SECONDS = 0.1
 
 
 @contextlib.asynccontextmanager
@@ -36,7 +36,7 @@ async def run_in_background(*functions: Callable[[], Awaitable[None]]) -> AsyncI
 
 async def append_samples(samples: list[tuple[float, T]], measure_value: Callable[[], Awaitable[T]]) -> None:
     while True:
-        samples.append((round(time.time(), 2), await measure_value()))
+        samples.append((round(time.time(), 3), await measure_value()))
         await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
 
 
@@ -59,6 +59,7 @@ class MemberProcess:
         self._monitor = ResourceMonitor({name: self._list_processes})
         self._crashes: list[Event] = []
         self._cpu_samples: list[tuple[float, float]] = []
+        self._disk_samples: list[tuple[float, float]] = []
         self._events_path.touch()
 
     def run_process(self) -> contextlib.AbstractAsyncContextManager[None]:
@@ -66,6 +67,7 @@ class MemberProcess:
             self._supervise_process,
             self._monitor.run,
             lambda: append_samples(self._cpu_samples, self._get_cpu_seconds),
+            lambda: append_samples(self._disk_samples, self._estimate_disk_seconds),
         )
 
     def read_events(self) -> list[Event]:
@@ -77,6 +79,7 @@ class MemberProcess:
             events=self.read_events(),
             crashes=self._crashes,
             cpu_samples=self._cpu_samples,
+            disk_samples=self._disk_samples,
             peak_resident_bytes=self._monitor.peak_resident_bytes[self._name],
         )
 
@@ -113,3 +116,14 @@ class MemberProcess:
 
     async def _get_cpu_seconds(self) -> float:
         return round(self._monitor.get_cpu_seconds().get(self._name, 0.0), 2)
+
+    async def _estimate_disk_seconds(self) -> float:
+        """Count the time since the last sample if a thread is in the state D now."""
+        if not self._disk_samples or self._process is None:
+            return 0.0
+        last_time, seconds = self._disk_samples[-1]
+        with contextlib.suppress(OSError):  # A thread has exited.
+            paths = Path(f"/proc/{self._process.pid}/task").glob("*/stat")
+            if any(path.read_bytes().rpartition(b") ")[2].startswith(b"D") for path in paths):
+                return round(seconds + time.time() - last_time, 3)
+        return seconds

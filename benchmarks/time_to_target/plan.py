@@ -32,7 +32,6 @@ class Plan:
     """A site crashes in each of this many first rounds."""
     leader_crash_round: int
     restart_seconds: float
-    first_scored_version: int
     workload: Workload | None
     """If set, each site machine runs one shard of the load generator in place of a site."""
 

@@ -1,10 +1,14 @@
 """Scoring the versions of a finished run on the cohort's test set, and comparing them with the target."""
 
-import asyncio
+import shutil
+import tempfile
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 
+import msgspec
 import torch
 
 from benchmarks.quality.cohort import Cohort, load_cohort
@@ -12,53 +16,72 @@ from benchmarks.quality.results import compute_drawdowns
 from benchmarks.quality.runs import Evaluation
 from benchmarks.quality.targets import Target, record_target
 from benchmarks.quality.variations import DataVariation
-from benchmarks.time_to_target.plan import Plan
-from benchmarks.time_to_target.records import TARGET_FILE_NAME, read_records
-from mtfed.admin.client import AdminClient
+from benchmarks.time_to_target.records import (
+    HISTORY_FILE_NAME,
+    SCORES_FILE_NAME,
+    TARGET_FILE_NAME,
+    History,
+    read_records,
+)
 from mtfed.cli.output import print_line, print_table
 from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.synthetic import large_cohort, synthesize_cohort
+from mtfed.simulation.synthetic.synthesis import create_cohort
+from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
 CONFIRMING_VERSION_COUNT = 10
 
 
-async def score_versions(
-    plan: Plan, admin: AdminClient, versions: Sequence[int], cohort_directory: Path
-) -> list[Evaluation]:
-    """Rebuild and verify each of `versions` as an export does, and score one on each CPU."""
-    cohort = await asyncio.to_thread(_create_test_cohort, plan, cohort_directory)
-    semaphore = asyncio.Semaphore(count_usable_cpus())
+def write_scores(results_directory: Path, *, target_path: Path | None, first_version: int) -> None:
+    """Add the versions' scores and the target to `results_directory`. A missing target is computed."""
+    (history,) = read_records(results_directory, HISTORY_FILE_NAME, History)
+    with tempfile.TemporaryDirectory(dir=results_directory) as name:
+        evaluations = _score_versions(
+            history, _create_test_cohort(history, Path(name) / "test"), first_version
+        )
+        (results_directory / SCORES_FILE_NAME).write_bytes(msgspec.json.encode(evaluations))
+        if target_path:
+            shutil.copy(target_path, results_directory / TARGET_FILE_NAME)
+        else:
+            _write_target(history, Path(name) / "pooled", results_directory / TARGET_FILE_NAME)
+
+
+def _score_versions(history: History, cohort: Cohort, first_version: int) -> list[Evaluation]:
+    """Rebuild and verify each version as an export does, and score one on each CPU."""
 
     def evaluate_model(version: int, model: Model) -> Evaluation:
         torch.set_num_threads(1)
         return Evaluation(version=version, tasks=cohort.measure_model(model))
 
-    async def score_version(version: int) -> Evaluation:
-        async with semaphore:
-            return await asyncio.to_thread(evaluate_model, version, await admin.fetch_model(version))
+    model, futures = derive_initial_model(cohort.definition, history.records[0]), []
+    with ThreadPoolExecutor(count_usable_cpus()) as executor:
+        for (parent, record), step in zip(pairwise(history.records), history.steps, strict=True):
+            model = derive_next_model(cohort.definition, model, parent.model_hash, record, step, 1)
+            if record.version >= first_version:
+                futures.append(executor.submit(evaluate_model, record.version, model))
+    return [future.result() for future in futures]
 
-    return await asyncio.gather(*map(score_version, versions))
 
-
-def _create_test_cohort(plan: Plan, directory: Path) -> Cohort:
-    cohort = plan.create_cohort()
+def _create_test_cohort(history: History, directory: Path) -> Cohort:
+    cohort = create_cohort(history.variant, history.seed, history.site_count, history.subject_count)
+    directory.mkdir()
     cohort.write_description(directory)
     cohort.write_site(directory / SITES_DIRECTORY, 0)
     cohort.write_test_set(directory / TEST_DIRECTORY)
-    return load_cohort(directory, encoder=plan.encoder)
+    return load_cohort(directory, encoder=history.encoder)
 
 
-def write_target(plan: Plan, cohort_directory: Path, path: Path) -> None:
+def _write_target(history: History, cohort_directory: Path, path: Path) -> None:
     synthesize_cohort(
         cohort_directory,
-        site_count=plan.site_count,
-        seed=plan.seed,
-        variant=plan.variant,
-        subject_count=plan.subject_count,
+        site_count=history.site_count,
+        seed=history.seed,
+        variant=history.variant,
+        subject_count=history.subject_count,
     )
-    if plan.variant == large_cohort.VARIANT_NAME:
+    if history.variant == large_cohort.VARIANT_NAME:
         from benchmarks.large_data.boosting import record_boosting_target  # Imports LightGBM.
 
         record_boosting_target(cohort_directory, path, thread_count=count_usable_cpus())

@@ -20,7 +20,7 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.records import FinishedRound
 from mtfed.simulation.measures import compute_quantile
 
-_EARLY_ROUND_COUNT = 12
+EARLY_ROUND_COUNT = 12
 _SITE_PHASES = {
     "Train": (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED),
     "Encode": (Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED),
@@ -32,22 +32,22 @@ _SITE_PHASES = {
 
 class Timing:
     def __init__(self, directory: Path) -> None:
-        (self._rounds,) = read_records(directory, ROUNDS_FILE_NAME, list[FinishedRound])
-        self._replicas = read_records(directory, "replica-*.json", MemberRecord)
-        (label_counts,) = read_records(directory, LABEL_COUNTS_FILE_NAME, dict[str, dict[str, int]])
+        (self.rounds,) = read_records(directory, ROUNDS_FILE_NAME, list[FinishedRound])
+        self.replicas = read_records(directory, "replica-*.json", MemberRecord)
+        (self.label_counts,) = read_records(directory, LABEL_COUNTS_FILE_NAME, dict[str, dict[str, int]])
         sites = read_records(directory, "site-*.json", SiteRecord)
-        self._sites = [site for site in sites if label_counts[site.member.name]]
-        self._members = [*self._replicas, *(site.member for site in sites)]
-        self._times: dict[tuple[Failpoint, int], dict[str, float]] = defaultdict(dict)
+        self.sites = [site for site in sites if self.label_counts[site.member.name]]
+        self._members = [*self.replicas, *(site.member for site in sites)]
+        self.times: dict[tuple[Failpoint, int], dict[str, float]] = defaultdict(dict)
         for event in (event for member in self._members for event in member.events):
-            self._times[event.step, event.round_number].setdefault(event.site_id, event.time)
+            self.times[event.step, event.round_number].setdefault(event.site_id, event.time)
 
     def compute_commit_seconds(self) -> dict[int, float]:
         """Return each version's time since the first round opened."""
-        start = self._get_last_time(Failpoint.OPEN_WRITTEN, 1)
+        start = self.get_last_time(Failpoint.OPEN_WRITTEN, 1)
         return {
-            record.version: self._get_last_time(Failpoint.COMMIT_WRITTEN, record.round_number) - start
-            for finished in self._rounds
+            record.version: self.get_last_time(Failpoint.COMMIT_WRITTEN, record.round_number) - start
+            for finished in self.rounds
             if (record := finished.result.version)
         }
 
@@ -59,9 +59,9 @@ class Timing:
             Failpoint.COMMIT_WRITTEN,
         )
         rows = []
-        for finished in self._rounds:
+        for finished in self.rounds:
             number = finished.result.round_number
-            times = [self._get_last_time(step, number) for step in steps]
+            times = [self.get_last_time(step, number) for step in steps]
             crashes = [
                 crash for member in self._members for crash in member.crashes if crash.round_number == number
             ]
@@ -102,10 +102,10 @@ class Timing:
         durations = {
             "Round": seconds,
             # The finishing rounds are short, and come after the target.
-            f"The first {_EARLY_ROUND_COUNT} rounds": seconds[:_EARLY_ROUND_COUNT],
+            f"The first {EARLY_ROUND_COUNT} rounds": seconds[:EARLY_ROUND_COUNT],
             "Seal to commit": [
                 seconds
-                for finished in self._rounds
+                for finished in self.rounds
                 for seconds in self._list_durations(
                     finished.result.round_number, Failpoint.SEAL_WRITTEN, Failpoint.COMMIT_WRITTEN
                 )
@@ -117,19 +117,19 @@ class Timing:
         )
 
     def print_link_classes(self) -> None:
-        groups = {"all": self._sites}
-        for site in sorted(self._sites, key=lambda site: site.link.uplink_kilobits_per_second):
+        groups = {"all": self.sites}
+        for site in sorted(self.sites, key=lambda site: site.link.uplink_kilobits_per_second):
             groups.setdefault(f"{site.link.uplink_kilobits_per_second / 1000:g} Mbps", []).append(site)
         print_table(
             ["Link", "Included", "Sync seconds: median / p99 / maximum", "MB up", "MB down", "Peak GB"],
             [[name, *self._describe_sites(sites)] for name, sites in groups.items()],
-            title=f"{len(self._sites)} sites with a task (MB of TCP payload per round: median / maximum)",
+            title=f"{len(self.sites)} sites with a task (MB of TCP payload per round: median / maximum)",
         )
 
     def print_replicas(self) -> None:
-        update_count = sum(finished.result.update_count for finished in self._rounds[1:])
+        update_count = sum(finished.result.update_count for finished in self.rounds[1:])
         rows = []
-        for replica in self._replicas:
+        for replica in self.replicas:
             first, last = self._select_samples(replica.cpu_samples)
             cpu_seconds = (last - first) / update_count
             rows.append([replica.name, f"{cpu_seconds:.3f}", f"{replica.peak_resident_bytes / 1e9:.2f}"])
@@ -137,16 +137,16 @@ class Timing:
 
     def _describe_sites(self, sites: Sequence[SiteRecord]) -> list[str]:
         included_count, sync_seconds = 0, []
-        for finished in self._rounds:
+        for finished in self.rounds:
             number = finished.result.round_number
-            training_end = self._get_last_time(Failpoint.SITE_TRAINED, number, finished.update_sizes)
+            training_end = self.get_last_time(Failpoint.SITE_TRAINED, number, finished.update_sizes)
             for name in (site.member.name for site in sites if is_eligible(site.member, number)):
                 included_count += name in finished.update_sizes
                 sync_seconds.append(
-                    self._times[Failpoint.SITE_VERSION_STORED, number].get(name, math.inf) - training_end
+                    self.times[Failpoint.SITE_VERSION_STORED, number].get(name, math.inf) - training_end
                 )
         samples = [self._select_samples(site.byte_samples) for site in sites]
-        divisor = 1e6 * (len(self._rounds) - 1)
+        divisor = 1e6 * (len(self.rounds) - 1)
         uplink = [(last.uplink - first.uplink) / divisor for first, last in samples]
         downlink = [(last.downlink - first.downlink) / divisor for first, last in samples]
         return [
@@ -156,23 +156,23 @@ class Timing:
             f"{max(site.member.peak_resident_bytes for site in sites) / 1e9:.2f}",
         ]
 
-    def _get_last_time(self, step: Failpoint, round_number: int, names: Iterable[str] | None = None) -> float:
-        times = self._times[step, round_number]
+    def get_last_time(self, step: Failpoint, round_number: int, names: Iterable[str] | None = None) -> float:
+        times = self.times[step, round_number]
         return max((times[name] for name in (times if names is None else names)), default=math.nan)
 
     def _list_durations(self, round_number: int, first_step: Failpoint, last_step: Failpoint) -> list[float]:
         """A `first_step` of the leader applies to every site."""
         starts, leader_start = (
-            self._times[first_step, round_number],
-            self._get_last_time(first_step, round_number),
+            self.times[first_step, round_number],
+            self.get_last_time(first_step, round_number),
         )
         return [
-            end - starts.get(name, leader_start) for name, end in self._times[last_step, round_number].items()
+            end - starts.get(name, leader_start) for name, end in self.times[last_step, round_number].items()
         ]
 
     def _select_samples(self, samples: Sequence[tuple[float, T]]) -> list[T]:
         """Return the values at the first and the last seal, when no transfer is in progress."""
-        times = [self._get_last_time(Failpoint.SEAL_WRITTEN, number) for number in (1, len(self._rounds))]
+        times = [self.get_last_time(Failpoint.SEAL_WRITTEN, number) for number in (1, len(self.rounds))]
         return [samples[bisect.bisect(samples, time, key=lambda sample: sample[0]) - 1][1] for time in times]
 
 

@@ -56,10 +56,11 @@ def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     assert [crash.round_number for replica in replicas for crash in replica.crashes] == [2]
     commit_seconds = Timing(directory).compute_commit_seconds()
     assert 0 < commit_seconds[1] < commit_seconds[2] < commit_seconds[3]
-    parts = read_records(directory, "scores-*.json", list[Evaluation])
-    assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
-    assert parts[0][0].tasks != parts[2][0].tasks
-    assert "not reached" in (tmp_path / "run" / "0.log").read_text()
+    (curve,) = read_records(directory, "scores-*.json", list[Evaluation])
+    assert [evaluation.version for evaluation in curve] == [1, 2, 3]
+    assert curve[0].tasks != curve[2].tasks
+    report = (tmp_path / "run" / "0.log").read_text()
+    assert "not reached" in report and "Computing" in report
 
 
 def test_a_federation_in_one_process_prints_each_versions_margins(small_cohort, tmp_path):
