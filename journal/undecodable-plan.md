@@ -12,3 +12,17 @@ refuses its round as an outdated one does. The rate is computed without that rou
 **Failed attempt.** A trial plan inside `apply` accepted 1e30, because the noise leaves its range only at the low rate of a later round. It was removed.
 
 **Cost.** One more decoding of each plan and manifest. **Tests.** `tests/coordinator/test_invalid_plans.py`.
+
+## After the setting is reverted
+
+A later run of the same script saw no version within 20 s of the revert, and no replica had exited. It had three causes.
+
+| Cause | Change |
+|---|---|
+| A value that can only stall or spoil a cycle was still accepted | federation.toml allows an `encoder_noise` of at most 1,000. Stored settings keep their range, so that they open |
+| A cycle at a noise of 1e6 learned nothing of a product of two codes (skill -.004), and the revert started no other | A training setting that changes after the last training round starts a challenger, with the reason `settings`. A rise of the noise alone does not, because that cycle would only reveal more |
+| An ended cycle [idles](idling.md), and the script expects versions for ever | None. That is the intended behavior |
+
+A change during the training rounds applies to the rest of them, and starts no cycle.
+
+A related report was a cycle that ended `converged` without a head, because the larger of two sites had stalled. The heads were rightly `stale`, and the site's return trained them. Only `cycle.state` was wrong, and is now `incomplete`.

@@ -212,6 +212,44 @@ def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_pat
     assert compute_skill(federation, "rare", HOLDOUT) > 0.12
 
 
+def apply_encoder_noise(federation, noise):
+    settings = federation.manifest.settings
+    federation.apply_settings(replace(settings, training=replace(settings.training, encoder_noise=noise)))
+
+
+@pytest.mark.parametrize("phase", ["finishing", "validation"])
+def test_correcting_a_setting_that_spoiled_a_cycle_starts_another(tmp_path, phase):
+    labels = {"value": lambda values, generator: values[:, 0] * values[:, 1]}
+    federation, holdout = create_sites(tmp_path, labels), create_rows(2000, labels, seed=1000)
+    apply_encoder_noise(federation, 1e6)
+    while read_state(federation.run_round()).cycle.phase != phase:
+        pass
+    apply_encoder_noise(federation, 1.0)
+    while not federation.state.cycle.has_ended:
+        federation.run_round()
+    assert compute_skill(federation, "value", holdout) < 0.1
+    assert run_challenger(federation).reason is CycleReason.SETTINGS
+    assert compute_skill(federation, "value", holdout) > 0.6
+    apply_encoder_noise(federation, 3.0)
+    assert all(read_state(federation.run_round()).cycle.has_ended for _ in range(3))
+
+
+@pytest.mark.parametrize("delivered_round_count", [0, 2])
+def test_a_cycle_that_completes_no_head_is_incomplete_until_the_stalled_site_returns(
+    tmp_path, delivered_round_count
+):
+    federation = create_sites(tmp_path, site_count=1, subject_count=200)
+    set_site(federation, 1, create_rows(1500, LABELS, seed=1))
+    for _ in range(delivered_round_count):
+        federation.run_round()
+    finish_cycle(federation, absent_sites={"site-1"})
+    assert federation.state.cycle.get_state(TASKS) == "incomplete"
+    federation.run_round()
+    finish_cycle(federation)
+    assert federation.state.cycle.get_state(TASKS) == "converged"
+    assert compute_skill(federation, "value", HOLDOUT) > 0.7
+
+
 def test_nightly_appends_start_a_cycle_only_once_they_have_added_a_fifth(tmp_path):
     federation, datasets = create_sites(tmp_path), [create_rows(1000, LABELS, seed=seed) for seed in range(3)]
 

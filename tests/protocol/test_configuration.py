@@ -56,3 +56,12 @@ def test_a_path_in_an_unknown_users_home_is_read_as_a_relative_path(tmp_path):
     path = tmp_path / "site.toml"
     path.write_text('data_directory = "~unknown-user/meds"')
     assert read_toml(path, SiteConfiguration).data_directory == tmp_path / "~unknown-user/meds"
+
+
+def test_an_encoder_noise_that_would_stall_the_rounds_is_refused(tmp_path):
+    path = tmp_path / "federation.toml"
+    path.write_text(
+        'name = "a"\nfeatures = "a.csv"\ntraining.encoder_noise = 1e30\n[tasks.death]\ntype = "binary"\n'
+    )
+    with pytest.raises(ConfigurationError, match=r"encoder_noise is 1e\+30, expected at most 1000"):
+        read_toml(path, FederationConfiguration).get_settings()

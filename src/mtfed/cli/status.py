@@ -22,6 +22,7 @@ _CYCLE_REASONS = {
     CycleReason.REQUEST: "`mtfed admin retrain` asked for it",
     CycleReason.MIGRATION: "the model was changed",
     CycleReason.FORGET: "a site was revoked with --forget",
+    CycleReason.SETTINGS: "the training settings were changed",
     CycleReason.NEW_TASK: "a task began to train",
     CycleReason.GROWTH: "a task's labels grew",
     CycleReason.RETURN: "a task's sites returned",
@@ -105,7 +106,7 @@ def _describe_cycle(cycle: CycleStatus, head_states: Sequence[str]) -> str:
         description = f"Training: the cycle {origin}"
     elif cycle.state == "incomplete":
         description = (
-            f"Incomplete: the encoder missed rounds, and rounds now only validate. The last cycle {origin}"
+            f"Incomplete: too few sites could train, and rounds now only validate. The last cycle {origin}"
         )
     elif (count := head_states.count("converged")) < len(head_states):
         description = (

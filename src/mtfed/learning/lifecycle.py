@@ -25,7 +25,7 @@ from mtfed.learning.schedule import FINE_TUNING_PEAK_RATE, RESTART_PEAK_RATE, co
 from mtfed.learning.served_metrics import collect_validations, expire_validations, select_validation_scope
 from mtfed.learning.state import Cycle, LearnerState
 from mtfed.learning.training_phase import OptimizerFactory, TrainingPhase
-from mtfed.learning.triggers import count_trainable_labels, create_cycle, find_reason
+from mtfed.learning.triggers import count_trainable_labels, create_cycle, find_reason, has_outdated_settings
 from mtfed.learning.validation_phase import ValidationPhase
 from mtfed.learning.weights import estimate_event_counts
 from mtfed.protocol.learning import CycleReason, TrainingDirective
@@ -107,7 +107,10 @@ def _select_cycle(state: LearnerState, context: PlanningContext) -> LearnerState
         assert state.cycle is not None
         tasks = count_trainable_labels(state, context)
         label_counts = {task: count for task, count in state.cycle.label_counts.items() if task in tasks}
-        state = replace(state, cycle=replace(state.cycle, label_counts=label_counts))
+        is_trained = state.cycle.phase not in (StartPhase.name, TrainingPhase.name)
+        is_outdated = is_trained and has_outdated_settings(state.cycle, context)
+        cycle = replace(state.cycle, label_counts=label_counts, has_outdated_settings=is_outdated)
+        state = replace(state, cycle=cycle)
     return replace(state, affinity=plan_affinity(state.affinity, context.base, context.settings.tasks))
 
 

@@ -1,7 +1,7 @@
 """The learner's state, which each manifest passes to the next plan. It is not part of the model hash."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Final, Literal
 
 import msgspec
@@ -85,6 +85,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     changed_tasks: tuple[Name, ...] = ()
     """The tasks that then had other data than the incumbent was trained on."""
     attempts: dict[Name, Attempt] = {}
+    has_outdated_settings: bool = False
+    """Whether a setting that affects only training rounds has changed after the last of them."""
 
     # The last round, for each task that met its quorum:
     registered_counts: dict[Name, Count] = {}
@@ -137,6 +139,14 @@ class Cycle(Struct, frozen=True, kw_only=True):
         """Whether the training has ended with too many withheld rounds for the encoder to have converged."""
         is_trained = self.has_ended or self.phase != "training"
         return is_trained and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
+
+    def get_state(self, tasks: Collection[str]) -> Literal["training", "converged", "incomplete"]:
+        """Return `CycleStatus.state` in a federation with `tasks`."""
+        if self.is_encoder_incomplete:
+            return "incomplete"
+        if not self.has_ended or self.is_provisional:
+            return "training"
+        return "incomplete" if set(tasks).issubset(self.outdated_tasks) else "converged"
 
 
 class TaskRecord(Struct, frozen=True, kw_only=True):

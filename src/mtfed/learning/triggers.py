@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.learning.finishing_phase import FinishingPhase
@@ -38,6 +39,8 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.REQUEST
     if cycle.phase == FinishingPhase.name:  # Its rounds show no more than a validation round would.
         return None
+    if cycle.has_ended and has_outdated_settings(cycle, context):
+        return CycleReason.SETTINGS
     if cycle.is_provisional and cycle.has_ended:
         return cycle.reason
     due_tasks = _list_lacking_tasks(cycle, context) - _list_deferred_tasks(cycle, context)
@@ -78,6 +81,20 @@ def create_cycle(state: LearnerState, context: PlanningContext, reason: CycleRea
     if previous.is_provisional or state.incumbent:
         changed_tasks.update(previous.changed_tasks)
     return replace(cycle, attempts=attempts, changed_tasks=tuple(sorted(changed_tasks)))
+
+
+def has_outdated_settings(cycle: Cycle, context: PlanningContext) -> bool:
+    """Return whether `cycle` has trained with other settings. More noise alone is no reason for a cycle."""
+    old, new = context.base.settings, context.settings
+    old_noise, new_noise = (
+        1.0 if item.training.encoder_noise is UNSET else item.training.encoder_noise for item in (old, new)
+    )
+    has_changed = (
+        new_noise < old_noise
+        or replace(new.training, encoder_noise=UNSET) != replace(old.training, encoder_noise=UNSET)
+        or (new.aggregation, new.codec) != (old.aggregation, old.codec)
+    )
+    return cycle.has_outdated_settings or has_changed
 
 
 def count_trainable_labels(state: LearnerState, context: PlanningContext) -> dict[str, int]:

@@ -174,7 +174,7 @@ class CycleStatus(Struct, frozen=True, kw_only=True):
     """The training cycle of the current round or, between rounds, of the latest version."""
 
     state: Literal["training", "converged", "incomplete"]
-    """An ended cycle is `incomplete` if the encoder's sum was withheld in too many of its rounds."""
+    """An ended cycle is `incomplete` if it completed no head, or the encoder missed too many rounds."""
     reason: CycleReason
     base_version: Count
     """The version on which its first round trained."""

@@ -21,6 +21,8 @@ _MAXIMUM_TASK_NAME_SIZE = 200
 """A file name has at most 255 bytes, and commands add to a task's name."""
 _MAXIMUM_SETTINGS_SIZE = 8 * 1024**2
 """They are one value of the metadata store."""
+_MAXIMUM_ENCODER_NOISE = 1000
+"""At this factor, a task's noise is that of 600,000 events. Stored settings can have a higher one."""
 
 
 class ModelConfiguration(Struct, frozen=True, kw_only=True):
@@ -51,7 +53,7 @@ class FederationConfiguration(Settings, frozen=True, kw_only=True):
                 )
 
     def get_settings(self) -> Settings:
-        """Raise `ConfigurationError` for settings that a replica or a site could not store."""
+        """Raise `ConfigurationError` for settings that a replica or a site could not store or use."""
         settings = Settings(**{name: getattr(self, name) for name in Settings.__struct_fields__})
         for task in settings.tasks:
             if len(task.encode()) > _MAXIMUM_TASK_NAME_SIZE:
@@ -59,6 +61,10 @@ class FederationConfiguration(Settings, frozen=True, kw_only=True):
                     f"the name of task {task} has over {_MAXIMUM_TASK_NAME_SIZE} bytes in UTF-8, "
                     "which is too long for its file names"
                 )
+        if (noise := settings.training.encoder_noise or 0) > _MAXIMUM_ENCODER_NOISE:
+            raise ConfigurationError(
+                f"training.encoder_noise is {noise:g}, expected at most {_MAXIMUM_ENCODER_NOISE}"
+            )
         if (size := len(encode(settings))) > _MAXIMUM_SETTINGS_SIZE:
             raise ConfigurationError(
                 f"the settings have {size:,} bytes, and at most {_MAXIMUM_SETTINGS_SIZE:,} can be stored; "

@@ -192,3 +192,5 @@ class CycleReason(enum.StrEnum):
     SHIFT = "shift"
     """The labels or the features of subjects that the last cycle trained on were revised."""
     FORGET = "forget"
+    SETTINGS = "settings"
+    """The settings of training, aggregation or the codec have changed since the last training round."""

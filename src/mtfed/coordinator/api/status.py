@@ -233,11 +233,7 @@ def _describe_cycle(state: LearnerState, settings: SettingsRecord) -> CycleStatu
     if (cycle := state.cycle) is None:
         return None
     return CycleStatus(
-        state="incomplete"
-        if cycle.is_encoder_incomplete
-        else "converged"
-        if cycle.has_ended and not cycle.is_provisional
-        else "training",
+        state=cycle.get_state(settings.settings.tasks),
         reason=cycle.reason,
         base_version=cycle.base_version,
         has_pending_request=cycle.retraining_count != (settings.retraining_count or 0),

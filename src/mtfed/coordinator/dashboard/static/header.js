@@ -21,7 +21,7 @@ export function describeActivity(status) {
   if (status.is_stalled) return ["Stalled", "critical", schedule];
   if (status.is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
   if (status.current_round?.is_extended) return ["Waiting for a quorum", "warning", ""];
-  if (status.cycle?.state === "incomplete") return ["Incomplete", "warning", "Too few sites can train the encoder."];
+  if (status.cycle?.state === "incomplete") return ["Incomplete", "warning", "Too few sites could train in the last cycle."];
   if (status.current_round) return [...activity, ""];
   if (latest.version >= (settings.last_version ?? Infinity)) {
     return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
