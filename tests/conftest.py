@@ -13,7 +13,7 @@ from mtfed.protocol.configuration import FederationConfiguration, format_toml, r
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.synthetic import synthesize_cohort
-from tests.support.models import train_exports
+from tests.support.models import MIXED_TASKS, train_exports, write_mixed_cohort
 
 
 def pytest_xdist_auto_num_workers():
@@ -58,6 +58,12 @@ def small_cohort(tmp_path_factory):
 def trained_exports(tmp_path_factory):
     """Two read-only exports of the tasks of `tests.support.models`."""
     return train_exports(tmp_path_factory.mktemp("trained-exports"))
+
+
+@pytest.fixture(scope="session")
+def mixed_export(tmp_path_factory):
+    """A read-only export with a binary, a multiclass, an ordinal and a time-to-event task."""
+    return train_exports(tmp_path_factory.mktemp("mixed-export"), MIXED_TASKS, write_mixed_cohort)[-1]
 
 
 @pytest.fixture

@@ -9,41 +9,17 @@ from sklearn.metrics import roc_auc_score
 import mtfed
 from mtfed.model.inference.prediction_table import map_prediction_names
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.learning import TaskSettings
-from tests.data.samples import write_parquet
 from tests.support.exports import create_patients
-from tests.support.models import read_subject_events, train_exports, write_cohort
-
-CLASSES = ("short", "medium", "long")
-TASKS = {
-    "class": TaskSettings(type="multiclass", classes=CLASSES, quorum=1),
-    "death": TaskSettings(type="binary", quorum=1),
-    "discharge": TaskSettings(type="time_to_event", horizons_days=(3, 5), quorum=1),
-    "grade": TaskSettings(type="ordinal", classes=CLASSES, quorum=1),
-}
-
-
-def write_site(directory, patients, *, long_days=5):
-    """Every third subject is censored after 4 days."""
-    stays = pl.read_parquet(write_cohort(directory, patients) / "labels/stay/0.parquet")
-    days, is_censored = pl.col("float_value"), (pl.col("subject_id") % 3 == 0) & (pl.col("float_value") > 4)
-    classes = {"integer_value": (days > 3).cast(pl.Int64) + (days > long_days)}
-    durations = {"float_value": pl.when(is_censored).then(4).otherwise(days), "boolean_value": ~is_censored}
-    for task, columns in (("class", classes), ("grade", classes), ("discharge", durations)):
-        write_parquet(
-            directory / "labels" / task / "0.parquet",
-            stays.select("subject_id", "prediction_time", **columns),
-        )
-    return directory
+from tests.support.models import CLASSES, MIXED_TASKS, read_subject_events, write_mixed_cohort
 
 
 @pytest.fixture(scope="module")
-def model(tmp_path_factory):
-    return mtfed.load_model(train_exports(tmp_path_factory.mktemp("federation"), TASKS, write_site)[-1])
+def model(mixed_export):
+    return mtfed.load_model(mixed_export)
 
 
 def test_each_class_and_horizon_has_a_row_with_its_own_outcome(model, tmp_path):
-    directory = write_site(tmp_path / "meds", create_patients(150, seed=1))
+    directory = write_mixed_cohort(tmp_path / "meds", create_patients(150, seed=1))
     rows = model.predict(directory, explain=2)
     key = ["subject_id", "prediction_time"]
     predictions, labels = (rows.pivot("task", index=key, values=name) for name in ("prediction", "label"))
@@ -77,7 +53,7 @@ def test_each_class_and_horizon_has_a_row_with_its_own_outcome(model, tmp_path):
 
 
 def test_each_output_is_recalibrated(model, tmp_path):
-    directory = write_site(tmp_path / "meds", create_patients(300, seed=1), long_days=3.5)
+    directory = write_mixed_cohort(tmp_path / "meds", create_patients(300, seed=1), long_days=3.5)
     records = model.recalibrate(directory, tmp_path / "model", tasks=["grade"])
     assert list(records) == ["grade/0", "grade/1"] and records["grade/1"].offset > 0.5
     rows = mtfed.load_model(tmp_path / "model").predict(directory)
@@ -88,4 +64,4 @@ def test_each_output_is_recalibrated(model, tmp_path):
 
 def test_a_class_that_has_the_name_of_another_task_is_refused():
     with pytest.raises(ConfigurationError, match=r"both predict 'class\.long'"):
-        map_prediction_names(TASKS | {"class.long": TASKS["death"]})
+        map_prediction_names(MIXED_TASKS | {"class.long": MIXED_TASKS["death"]})

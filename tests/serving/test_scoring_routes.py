@@ -16,7 +16,7 @@ from tests.serving.servers import list_predictions, run_server
 from tests.site.federation import wait_until
 from tests.support.commands import invoke_command
 from tests.support.exports import create_patients
-from tests.support.models import CREATININE, LACTATE, read_subject_events, write_cohort
+from tests.support.models import CREATININE, LACTATE, read_subject_events, write_cohort, write_mixed_cohort
 
 TIME = "2024-06-01T12:00:00"
 EVENT = {"time": "2024-06-01T09:15:00", "code": LACTATE, "numeric_value": 2.5}
@@ -154,3 +154,21 @@ async def test_a_token_is_required_for_scores_over_https_but_not_for_probes(trai
 def test_unsafe_or_contradicting_options_are_refused(tmp_path, options, message):
     with pytest.raises(ConfigurationError, match=message):
         invoke_command("serve", tmp_path, *options)
+
+
+async def test_each_class_and_horizon_is_answered_as_predicted(mixed_export, tmp_path):
+    directory = write_mixed_cohort(tmp_path / "meds", create_patients(10, seed=1))
+    events, predictions = read_subject_events(directory), mtfed.load_model(mixed_export).predict(directory)
+    async with run_server(tmp_path / "log", mixed_export) as server:
+        for (subject_id, time), rows in predictions.group_by("subject_id", "prediction_time"):
+            body = {"prediction_time": time, "events": events[subject_id].to_dicts()}
+            answer = await server.score_patient(body)
+            assert [item["task"] for item in answer["predictions"]] == rows["task"].to_list()
+            assert list_predictions(answer) == pytest.approx(rows["prediction"].to_list(), rel=1e-5)
+
+        answer = await server.score_patient(body | {"tasks": ["discharge", "grade"], "explain": 1})
+        assert {item["task"]: len(item["explanation"]) for item in answer["predictions"]} == dict.fromkeys(
+            ["discharge.3d", "discharge.5d", "grade.short", "grade.medium", "grade.long"], 1
+        )
+        status, answer = await server.send_request("/v1/model")
+        assert status == 200 and sorted(answer["tasks"]) == ["class", "death", "discharge", "grade"]

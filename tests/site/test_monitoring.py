@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -9,10 +10,13 @@ import polars as pl
 import pytest
 
 from mtfed.protocol.errors import DataError
+from mtfed.site.commands.deployment import get_export_directory
 from tests.data.samples import create_labels, write_meds
 from tests.site.federation import CODES, TASKS
 from tests.site.test_export import wait_for_retention
 from tests.support.commands import invoke_command
+from tests.support.exports import create_patients
+from tests.support.models import CLASSES, write_mixed_cohort
 
 SUBJECT_COUNT, RECENT_COUNT = 4680, 360
 END_TIME = datetime(2024, 6, 1)
@@ -91,3 +95,35 @@ async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp
     with pytest.raises(DataError, match="change --window or --until"):
         await run_monitor("--window", "6h")
     assert len(federation.proxy.exchanges) == request_count
+
+
+async def test_each_class_and_horizon_is_monitored(start_federation, mixed_export, tmp_path):
+    # Unlike in training, no stay is of medium length.
+    write_mixed_cohort(tmp_path / "alpha-data", create_patients(1000, seed=1), long_days=3)
+    state = await (await start_federation()).enroll_site()
+    shutil.copytree(mixed_export, get_export_directory(state, "clinical", "shared"))
+    options = (
+        "--tag",
+        "clinical",
+        "--window",
+        "12w",
+        "--until",
+        "2022-12-31",
+        "--threshold",
+        "discharge.3d=0.2",
+    )
+    result = await asyncio.to_thread(
+        invoke_command, "site", "monitor", "--state-directory", state.directory, *options, "--json"
+    )
+    report = json.loads(result.stdout)
+    recent = {name: task["recent"] for name, task in report["tasks"].items()}
+    assert len(recent) == 9 and report["tasks"]["discharge.3d"]["threshold"] == 0.2
+    for task in ("class", "grade"):
+        for mean in ("prediction", "label"):
+            assert sum(recent[f"{task}.{name}"][mean]["value"] for name in CLASSES) == pytest.approx(1)
+        assert any(
+            item.startswith(f"task {task}.long: the mean prediction is") for item in report["findings"]
+        )
+    assert recent["discharge.3d"]["prediction"]["value"] < recent["discharge.5d"]["prediction"]["value"]
+    assert recent["discharge.3d"]["label"] is None  # Recent rows would have only their early outcomes.
+    assert result.exit_code == 3 and not any("has changed" in item for item in report["findings"])

@@ -22,6 +22,13 @@ TASKS = {
     "death": TaskSettings(type="binary", quorum=1),
     "stay": TaskSettings(type="regression", mean=4, std=2, quorum=1),
 }
+CLASSES = ("short", "medium", "long")
+MIXED_TASKS = {
+    "class": TaskSettings(type="multiclass", classes=CLASSES, quorum=1),
+    "death": TaskSettings(type="binary", quorum=1),
+    "discharge": TaskSettings(type="time_to_event", horizons_days=(3, 5), quorum=1),
+    "grade": TaskSettings(type="ordinal", classes=CLASSES, quorum=1),
+}
 PREDICTION_DELAY = timedelta(hours=28)
 
 
@@ -43,6 +50,20 @@ def write_cohort(directory, patients):
     for name, rows in list_label_rows(patients).items():
         labels = create_labels(rows, "boolean_value" if name == "death" else "float_value")
         write_parquet(directory / "labels" / name / "0.parquet", labels)
+    return directory
+
+
+def write_mixed_cohort(directory, patients, *, long_days=5):
+    """Add the labels of `MIXED_TASKS`. Every third subject is censored after 4 days."""
+    stays = pl.read_parquet(write_cohort(directory, patients) / "labels/stay/0.parquet")
+    days, is_censored = pl.col("float_value"), (pl.col("subject_id") % 3 == 0) & (pl.col("float_value") > 4)
+    classes = {"integer_value": (days > 3).cast(pl.Int64) + (days > long_days)}
+    durations = {"float_value": pl.when(is_censored).then(4).otherwise(days), "boolean_value": ~is_censored}
+    for task, columns in (("class", classes), ("grade", classes), ("discharge", durations)):
+        write_parquet(
+            directory / "labels" / task / "0.parquet",
+            stays.select("subject_id", "prediction_time", **columns),
+        )
     return directory
 
 

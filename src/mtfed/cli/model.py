@@ -42,6 +42,15 @@ IndexOption = Annotated[
         exists=True,
     ),
 ]
+ThresholdsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--threshold",
+        metavar="TASK=PROBABILITY",
+        help="The probability from which a prediction counts as positive. Repeatable.",
+        show_default="the task's mean prediction",
+    ),
+]
 RulesOption = Annotated[
     Path | None,
     typer.Option(
@@ -165,15 +174,7 @@ def write_predictions(
             "--explain", metavar="N", min=0, help="Add the N codes that moved each prediction most."
         ),
     ] = 0,
-    threshold_texts: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--threshold",
-            metavar="TASK=PROBABILITY",
-            help="The probability from which meds_evaluation/ predicts a positive. Repeatable.",
-            show_default="the task's mean prediction",
-        ),
-    ] = None,
+    threshold_texts: ThresholdsOption = None,
     device: DeviceOption = "auto",
     permit_encoder: EncoderOption = None,
     rules_path: RulesOption = None,

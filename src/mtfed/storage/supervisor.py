@@ -17,7 +17,7 @@ from mtfed.storage.etcd import decisions
 from mtfed.storage.etcd.binary import check_cluster_version
 from mtfed.storage.etcd.comparison import compare_databases
 from mtfed.storage.etcd.decisions import Attempt, ReplicaReport, Role
-from mtfed.storage.etcd.descriptions import describe_halt, describe_reports
+from mtfed.storage.etcd.descriptions import describe_halt, describe_reports, has_lost_majority
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.drain import Drain
 from mtfed.storage.etcd.drain_markers import DrainMarkers
@@ -259,8 +259,7 @@ class EtcdSupervisor:
                     raise UnavailableError(
                         f"the log was applied up to index {replay.commit_index} for a peer"
                     )
-            state = describe_reports(peers)
-            is_halted = state.startswith("halted")
+            state, is_halted = describe_reports(peers), has_lost_majority(peers)
             self._exchange.is_halted |= is_halted
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
                 # The disk is examined again, because the cause of its failure may have ended.

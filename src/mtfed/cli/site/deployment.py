@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from mtfed.cli.model import IndexOption, parse_thresholds, print_warnings
+from mtfed.cli.model import IndexOption, ThresholdsOption, parse_thresholds, print_warnings
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table, print_warning, show_progress
 from mtfed.cli.site.model import (
     OfflineOption,
@@ -71,15 +71,7 @@ def show_monitoring_report(
     end_time: Annotated[
         datetime | None, typer.Option("--until", help="The end of the window.", show_default="the last event")
     ] = None,
-    threshold_texts: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--threshold",
-            metavar="TASK=PROBABILITY",
-            help="The probability from which the task alerts. Repeatable.",
-            show_default="the earlier mean prediction",
-        ),
-    ] = None,
+    threshold_texts: ThresholdsOption = None,
     index_path: IndexOption = None,
     is_offline: OfflineOption = False,
     as_json: JsonOption = False,

@@ -22,8 +22,7 @@ def describe_halt(peers: PeerReports) -> str | None:
         names, action = decisions.list_drained_names(peers.reports), "Restart {0}"
         cause = ", because the disk of a replica that is not drained is empty, old or corrupt"
     else:
-        description = describe_reports(peers)
-        return f"the cluster is {description}" if description.startswith("halted") else None
+        return f"the cluster is {describe_reports(peers)}" if has_lost_majority(peers) else None
     command = "replace` and start the replacement" if len(names) < majority else "recover`"
     # A majority that does not answer may be running beyond a partition.
     state = "the cluster is halted, and awaits" if len(names) < majority else "it awaits"
@@ -34,8 +33,25 @@ def describe_halt(peers: PeerReports) -> str | None:
     )
 
 
+def has_lost_majority(peers: PeerReports) -> bool:
+    """Whether all replicas answer, and no majority of them has or can repair the metadata."""
+    return _describe_wait(peers) is None
+
+
 def describe_reports(peers: PeerReports) -> str:
-    """Describe why a stopped member does not start. Only the loss of a majority begins with "halted"."""
+    """Describe why a stopped member does not start."""
+    if description := _describe_wait(peers):
+        return description
+    usable_logs = decisions.select_usable_logs(peers.reports)
+    names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
+    return (
+        f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
+        " If the predecessor of a replacement is intact, start it in its place."
+        " Otherwise run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"
+    )
+
+
+def _describe_wait(peers: PeerReports) -> str | None:
     if peers.failures:
         missing = "; ".join(f"{name} ({reason})" for name, reason in peers.failures.items())
         return f"waiting for a quorum of the other replicas, or for all to answer. Missing: {missing}"
@@ -52,13 +68,7 @@ def describe_reports(peers: PeerReports) -> str:
         )
     if replay := decisions.plan_log_replay(peers.reports):
         return f"waiting for {replay.name} to apply its log up to index {replay.commit_index}"
-    usable_logs = decisions.select_usable_logs(peers.reports)
-    names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
-    return (
-        f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
-        " If the predecessor of a replacement is intact, start it in its place."
-        " Otherwise run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"
-    )
+    return None
 
 
 def _needs_drained_replicas(reports: Sequence[ReplicaReport]) -> bool:
