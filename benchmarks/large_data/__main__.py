@@ -42,16 +42,21 @@ def measure_site(
 def write_target(
     cohort_directory: CohortArgument,
     output: Annotated[Path, typer.Option(help="The file for `federation` or `benchmarks.time_to_target`.")],
-    row_count: Annotated[int, typer.Option(help="The most training rows of one task.")] = 200_000,
+    task: Annotated[list[str] | None, typer.Option(help="Repeatable. The default is every task.")] = None,
+    row_count: Annotated[int, typer.Option(help="About the most training rows of one task.")] = 400_000,
     leaf_count: Annotated[list[int] | None, typer.Option(help="Repeatable. The default is 4 and 12.")] = None,
     thread_count: int = 8,
 ) -> None:
-    """Fit LightGBM on the sites' pooled rows, and store its test scores minus the tolerance."""
+    """Fit LightGBM on the sites' pooled rows, and add its test scores minus the tolerance to --output.
+
+    The rows are drawn again in memory, so the cohort needs no site: `--only 0` is enough.
+    """
     from benchmarks.large_data.boosting import LEAF_COUNTS, record_boosting_target
 
     record_boosting_target(
         cohort_directory,
         output,
+        task_names=task or (),
         row_count=row_count,
         leaf_counts=leaf_count or LEAF_COUNTS,
         thread_count=thread_count,

@@ -5,17 +5,16 @@ import numpy as np
 from scipy import sparse
 
 from benchmarks.quality.series import HOUR, OCCURRENCE_SIZE, SERIES_SIZE, summarize_values
-from mtfed.data.dataset import Dataset
-from mtfed.data.features.channels import STATIC_TIME
+from mtfed.data.features.channels import STATIC_TIME, EventArrays
 
 
-def compute_sparse_inputs(dataset: Dataset, rows: np.ndarray) -> sparse.csr_matrix:
+def compute_sparse_inputs(
+    events: EventArrays, subject_ids: np.ndarray, times: np.ndarray
+) -> sparse.csr_matrix:
     """A code without a value has only its event count, so that tens of thousands of them fit."""
-    features, events = dataset.features, dataset.features.table.arrays
     column_offsets = np.r_[0, np.where(np.isnan(events.means), 1, SERIES_SIZE).cumsum()]
-    times = features.prediction_times[rows].view(np.int64)
-    arrays = _list_entries(events, features.subject_ids[rows], times, column_offsets)
-    return sparse.csr_matrix(arrays, shape=(len(rows), column_offsets[-1]))
+    arrays = _list_entries(events, subject_ids, times.view(np.int64), column_offsets)
+    return sparse.csr_matrix(arrays, shape=(len(times), column_offsets[-1]))
 
 
 @numba.njit(nogil=True, error_model="numpy")

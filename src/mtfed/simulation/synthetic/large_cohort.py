@@ -54,7 +54,7 @@ _PREDICTION_HOUR, _MAXIMUM_HOUR_COUNT = 24, 240
 _FIRST_ADMISSION = np.datetime64("2022-01-01", "m")
 _ADMISSION_PERIOD_MINUTES = 3 * 365 * 24 * 60
 _REFERENCE_STAY_COUNT, _MAXIMUM_TEST_STAY_COUNT = 20_000, 60_000
-_TUNING_PERIOD = 10
+TUNING_PERIOD = 10
 _FILE_STAY_COUNT = 500
 """An event file then has the size of an imported one, so that an append rewrites as little."""
 _SITE_ID_RANGE = 10**9
@@ -102,13 +102,19 @@ class LargeCohort:
             write_part()
 
     def list_site_jobs(self, sites_directory: Path, site_index: int) -> list[Callable[[], None]]:
-        size = int(self.site_sizes[site_index])
-        fractions = dict(zip(TASK_NAMES, (self._label_counts[site_index] / size).tolist(), strict=True))
-        return self.list_jobs(sites_directory / format_site_name(site_index), site_index, size, fractions)
+        directory = sites_directory / format_site_name(site_index)
+        return self.list_jobs(directory, site_index, *self.describe_site(site_index))
 
     def list_test_jobs(self, directory: Path) -> list[Callable[[], None]]:
-        size = min(int(self.site_sizes.sum()) // 4, _MAXIMUM_TEST_STAY_COUNT)
-        return self.list_jobs(directory, None, size, dict.fromkeys(TASK_NAMES, 1.0))
+        return self.list_jobs(directory, None, *self.describe_site(None))
+
+    def describe_site(self, site_index: int | None) -> tuple[int, dict[str, float]]:
+        """Return the stay count and each task's labelled fraction. None stands for the test set."""
+        if site_index is None:
+            size = min(int(self.site_sizes.sum()) // 4, _MAXIMUM_TEST_STAY_COUNT)
+            return size, dict.fromkeys(TASK_NAMES, 1.0)
+        size = int(self.site_sizes[site_index])
+        return size, dict(zip(TASK_NAMES, (self._label_counts[site_index] / size).tolist(), strict=True))
 
     def list_jobs(
         self, directory: Path, site_index: int | None, stay_count: int, label_fractions: Mapping[str, float]
@@ -116,8 +122,7 @@ class LargeCohort:
         """List the independent calls that write a MEDS directory. Without `site_index`, it is a test set."""
 
         def write_shard(index: int) -> None:
-            count = min(SHARD_STAY_COUNT, stay_count - index * SHARD_STAY_COUNT)
-            shard = self.draw_shard(site_index, index, count, label_fractions)
+            shard = self.draw_shard(site_index, index, shard_sizes[index], label_fractions)
             file_index = (pl.col("subject_id") - _get_first_id(site_index)) // _FILE_STAY_COUNT
             for (number,), events in shard.events.group_by(file_index):
                 write_events(directory, events, shard_index=number)
@@ -126,14 +131,17 @@ class LargeCohort:
 
         def write_other_files() -> None:
             indexes = np.arange(stay_count)
-            names = np.where(indexes % _TUNING_PERIOD == 0, TUNING_SPLIT, TRAIN_SPLIT)
+            names = np.where(indexes % TUNING_PERIOD == 0, TUNING_SPLIT, TRAIN_SPLIT)
             splits = pl.DataFrame({"subject_id": _get_first_id(site_index) + indexes, "split": names})
             splits = splits.with_columns(split=pl.lit(HELD_OUT_SPLIT)) if site_index is None else splits
             write_metadata(directory, name=directory.name, codes=self._codes, splits=splits)
             write_rules(directory / RULES_FILE, DataRules(stated=StatedRules(midnight="time")))
 
-        shard_indexes = range(-(-stay_count // SHARD_STAY_COUNT))
-        return [write_other_files, *(functools.partial(write_shard, index) for index in shard_indexes)]
+        shard_sizes = list_shard_sizes(stay_count)
+        return [
+            write_other_files,
+            *(functools.partial(write_shard, item) for item in range(len(shard_sizes))),
+        ]
 
     def draw_shard(
         self, site_index: int | None, shard_index: int, stay_count: int, label_fractions: Mapping[str, float]
@@ -235,6 +243,10 @@ class LargeCohort:
         interaction = 2.5 * np.tanh(scaled[:, stays.LEVEL]) * np.tanh(scaled[:, stays.COMMON_CODES])
         weights = np.sqrt(_VARIANCE_FRACTIONS) * _OUTCOMES[TASK_NAMES[task_index]][1]
         return np.asarray((np.column_stack([scaled, interaction]) * weights).sum(axis=1))
+
+
+def list_shard_sizes(stay_count: int) -> list[int]:
+    return [min(SHARD_STAY_COUNT, stay_count - start) for start in range(0, stay_count, SHARD_STAY_COUNT)]
 
 
 def _get_first_id(site_index: int | None) -> int:
