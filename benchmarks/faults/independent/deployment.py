@@ -1,0 +1,87 @@
+"""Deploys a synthetic federation with three regions by the commands of docs/deployment.md."""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.faults.independent.processes import Supervisor, wait_until
+
+REGION_COUNT = 3
+_PARALLEL_ENROLLMENT_COUNT = 6
+
+
+def format_site_name(index: int) -> str:
+    return f"site-{index:03}"
+
+
+def update_toml(path: Path, **changes: object) -> None:
+    path.write_bytes(msgspec.toml.encode(msgspec.toml.decode(path.read_bytes()) | changes))
+
+
+@dataclass(frozen=True)
+class Deployment:
+    supervisor: Supervisor
+    directory: Path
+    """It has `cluster/`. Every machine needs a copy."""
+    site_count: int
+    seed: int
+
+    @property
+    def admin_directory(self) -> Path:
+        return self.directory / "cluster" / "admin"
+
+    @property
+    def regions(self) -> dict[str, str]:
+        """By site. Sites with adjacent IDs share a region."""
+        return {
+            format_site_name(index): f"region-{index * REGION_COUNT // self.site_count + 1}"
+            for index in range(self.site_count)
+        }
+
+    def run_admin_command(self, *arguments: object, is_required: bool = True) -> bool:
+        options = ("--admin-directory", self.admin_directory)
+        return self.supervisor.run_command(*arguments, *options, is_required=is_required)
+
+    def create_cluster(self, addresses: Sequence[str], *, thread_count: int, step_count: int | None) -> None:
+        self._synthesize_sites(self.directory / "federation", range(1))
+        path = self.directory / "federation" / "federation.toml"
+        update_toml(
+            path,
+            pace="continuous",
+            minimum_site_count=self.site_count,
+            sites={site: {"region": region} for site, region in self.regions.items()},
+            training={} if step_count is None else {"step_count": step_count},
+        )
+        replica_options = [f"--replica={address}" for address in addresses]
+        self.supervisor.run_command(
+            "init", path, *replica_options, "--output-directory", self.directory / "cluster"
+        )
+        for replica_path in self.directory.glob("cluster/*/replica.toml"):
+            update_toml(replica_path, thread_count=thread_count)
+
+    def enroll_sites(self, directory: Path, indexes: range) -> None:
+        """Write the sites' data to `directory / "cohort"`, and their state to `directory / SITE`."""
+        self._synthesize_sites(directory / "cohort", indexes)
+        sites = list(map(format_site_name, indexes))
+        if not wait_until(lambda: self.run_admin_command("versions", is_required=False), 600, 2):
+            raise RuntimeError("the replicas do not answer within 600 s")
+        self.run_admin_command("admin", "invite", *sites, "--output-directory", directory / "invitations")
+
+        def enroll_site(site: str) -> None:
+            self.supervisor.run_command(
+                *("site", "enroll", directory / "invitations" / f"{site}.invitation.json"),
+                *("--data-directory", directory / "cohort" / "sites" / site),
+                *("--state-directory", directory / site),
+            )
+
+        with ThreadPoolExecutor(_PARALLEL_ENROLLMENT_COUNT) as executor:
+            list(executor.map(enroll_site, sites))
+
+    def _synthesize_sites(self, directory: Path, indexes: range) -> None:
+        self.supervisor.run_command(
+            *("data", "synthesize", "--site-count", self.site_count, "--seed", self.seed),
+            *("--only", f"{indexes[0]}-{indexes[-1]}", "--output-directory", directory),
+        )
