@@ -421,3 +421,13 @@ The old exports' predictions are equal, except by at most 4.8e-7 for 0.1.0, and 
 
 - The changelog did not say that sites of e5f7c64, which also calls itself 0.3.0, must upgrade. It does now.
 - A new export of a version of 0.1.0 adds default fields to `manifest.json`, so its `manifest_hash` differs from the old export's.
+
+## Release 0.5
+
+Someone who wrote none of the product wrote `benchmarks/faults/independent`, so that this check is in the repository and takes one command.
+
+### The question for separate machines
+
+One machine cannot answer two questions. Do P1 to P6 hold at 240 sites when a power loss drops the unsynced writes of replicas with worker processes, of a drained
+cluster and of sites? A killed process leaves the page cache intact. And does a version follow a region's outage within 15 s? On the shared machine, the 240 sites' training
+alone takes longer. The smallest set-up is three machines for the replicas, two for each region's 80 sites, and one for the observer.
