@@ -93,16 +93,6 @@ class ResourceMonitor:
     def get_cpu_seconds(self) -> dict[str, float]:
         return {name: sum(by_process.values()) for name, by_process in self._cpu_seconds.items()}
 
-    def get_loop_seconds(self) -> dict[str, float]:
-        """Return the CPU time of each running replica's main thread, which runs its event loop."""
-        return {
-            name: thread.user_time + thread.system_time
-            for name, list_processes in self._process_listers.items()
-            for process in list_processes()[:1]
-            for thread in process.threads()
-            if thread.id == process.pid
-        }
-
     async def run(self) -> None:
         while True:
             processes = {name: list_processes() for name, list_processes in self._process_listers.items()}

@@ -17,6 +17,7 @@ from benchmarks.speed.cluster import (
     limit_replica_bandwidth,
     run_benchmark_cluster,
 )
+from benchmarks.speed.usage import UsageMonitor
 from mtfed.cli.load import print_load_report
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.manifest import RoundResult
@@ -25,6 +26,7 @@ from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.load_generator.generator import generate_load
+from mtfed.simulation.load_generator.phases import format_phases
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
 
@@ -121,17 +123,12 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
         if arguments.replica_megabits:
             limit_replica_bandwidth(cluster.replicas.values(), arguments.replica_megabits)
         monitor = ResourceMonitor({name: item.list_processes for name, item in cluster.replicas.items()})
-        cpu_samples: list[dict[str, float]] = []
+        usage = UsageMonitor(cluster, has_shaped_links=bool(arguments.replica_megabits))
 
         def report_round(result: RoundResult) -> None:
-            cpu_samples.append(monitor.get_cpu_seconds())
-            loop_seconds = ", ".join(f"{seconds:.1f}" for seconds in monitor.get_loop_seconds().values())
-            print(
-                f"round {result.round_number}: {result.update_count} updates; loops' CPU: {loop_seconds} s",
-                flush=True,
-            )
+            print(f"round {result.round_number}: {result.update_count} updates", flush=True)
 
-        tasks = [asyncio.create_task(monitor.run())]
+        tasks = [asyncio.create_task(monitor.run()), asyncio.create_task(usage.run())]
         delay_seconds = arguments.kill_delay_seconds
         age_seconds = None if delay_seconds is None else workload.training_seconds + delay_seconds
         kill = arguments.kill_round and asyncio.create_task(
@@ -157,19 +154,15 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
         print(f"leader kill to commit: {commit_time - await kill:.2f} s")
     if idle:
         print("replica idle CPU:", *(f"{share:.1%}" for share in await idle))
-        cpu_samples.pop()
     fault_rounds = (arguments.kill_round, workload.reconnection_round, workload.key_holder_crash_round)
-    del cpu_samples[min(filter(None, fault_rounds), default=len(cpu_samples) + 1) - 1 :]
-    if len(cpu_samples) > 1:
-        site_round_count = workload.site_count * (len(cpu_samples) - 1)
-        cpu_seconds = [
-            (cpu_samples[-1][name] - cpu_samples[0][name]) / site_round_count for name in cpu_samples[0]
-        ]
-        print("replica CPU-seconds per site and round:", *(f"{seconds:.4f}" for seconds in cpu_seconds))
+    plain_rounds = report.rounds[1 : min(filter(None, fault_rounds), default=workload.last_round + 1) - 1]
+    print(*format_phases([run], first_round=2), sep="\n")
+    if plain_rounds and not idle:
+        print(*usage.format_usage(plain_rounds, site_count=workload.site_count), sep="\n")
     print("updates by round:", *(entry.update_count for entry in report.rounds))
-    print("training to seal by round:", *(f"{entry.training_to_seal_seconds:.2f}" for entry in report.rounds))
-    print("seal to commit by round:", *(f"{entry.seal_to_commit_seconds:.2f}" for entry in report.rounds))
-    print("replica peak GB:", *(f"{size / 1e9:.2f}" for size in monitor.peak_resident_bytes.values()))
+    print(
+        "replica peak resident GB:", *(f"{size / 1e9:.2f}" for size in monitor.peak_resident_bytes.values())
+    )
     print("p99 sync time by round:", *(f"{entry.percentile_99_sync_seconds:.2f}" for entry in report.rounds))
     print(f"p99 sync time: {report.groups[0].sync_seconds.percentile_99:.2f} s")
 

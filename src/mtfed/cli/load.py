@@ -50,9 +50,11 @@ def run_load(
 def report_load(
     directories: Annotated[list[Path], typer.Argument(help="The output directory of each shard.")],
     first_round: Annotated[int, typer.Option(help="Leave earlier rounds out of the statistics.")] = 1,
+    shows_phases: Annotated[bool, typer.Option("--phases", help="Also time phases and requests.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Print sync time, upload time and inclusion. The machines' clocks must agree."""
+    from mtfed.simulation.load_generator.phases import format_phases
     from mtfed.simulation.load_generator.records import RUN_FILE_NAME, LoadRun
     from mtfed.simulation.load_generator.report import summarize_runs
 
@@ -63,6 +65,8 @@ def report_load(
         except msgspec.DecodeError as error:
             raise FormatError(f"{path} is not from `mtfed load run`: {error}") from error
     (print_json if as_json else print_load_report)(summarize_runs(runs, first_round=first_round))
+    for line in format_phases(runs, first_round=first_round) if shows_phases and not as_json else ():
+        print_line(line)
 
 
 def print_load_report(report: "LoadReport") -> None:

@@ -1,6 +1,7 @@
 """The files of a site's state directory. Each has one writer, and is replaced atomically."""
 
 import contextlib
+import functools
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal, Self
@@ -37,10 +38,14 @@ class Credential(Struct, frozen=True, kw_only=True):
 
     @property
     def public_key(self) -> bytes:
-        return Ed25519PrivateKey.from_private_bytes(self.private_key).public_key().public_bytes_raw()
+        return _load_signing_key(self.private_key).public_key().public_bytes_raw()
 
     def sign_statement(self, statement: bytes) -> bytes:
-        return Ed25519PrivateKey.from_private_bytes(self.private_key).sign(statement)
+        return _load_signing_key(self.private_key).sign(statement)
+
+
+_load_signing_key = functools.cache(Ed25519PrivateKey.from_private_bytes)
+"""Loading a key takes as long as a signature."""
 
 
 class Identity(StateFile, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ from typing import Any
 from mtfed.protocol.base import Digest, encode
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.simulation.egress import UnloggedEgress
+from mtfed.simulation.load_generator.records import RequestTiming
 from mtfed.simulation.network.link import PAYLOAD_FRACTION, Link
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.state import Identity
@@ -25,18 +26,23 @@ class _Direction:
         self._seconds_per_byte = 1 / (125 * PAYLOAD_FRACTION * (kilobits_per_second or float("inf")))
         self._idle_at = 0.0
 
-    async def transmit_bytes(self, size: int, *, delay_seconds: float) -> None:
+    async def transmit_bytes(self, size: int, *, delay_seconds: float) -> float:
+        """Return the time that the link has taken."""
         now, seconds = time.monotonic(), size * self._seconds_per_byte
         self._idle_at = max(self._idle_at, now) + seconds
-        await asyncio.sleep(delay_seconds + (seconds if size < _UNQUEUED_SIZE else self._idle_at - now))
+        seconds = delay_seconds + (seconds if size < _UNQUEUED_SIZE else self._idle_at - now)
+        await asyncio.sleep(seconds)
+        return seconds
 
 
 class ShapedEgress(UnloggedEgress):
-    def __init__(self, identity: Identity, link: Link) -> None:
+    def __init__(self, identity: Identity, link: Link, timings: list[RequestTiming]) -> None:
+        """Each answered request is appended to `timings`."""
         super().__init__(identity, NetworkSettings())
         self._uplink = _Direction(link.uplink_kilobits_per_second)
         self._downlink = _Direction(link.downlink_kilobits_per_second)
         self._delay_seconds = link.round_trip_milliseconds / 2000
+        self._timings = timings
 
     async def drop_connections(self) -> None:
         await self._close_sessions()
@@ -44,19 +50,34 @@ class ShapedEgress(UnloggedEgress):
     async def call_endpoint(
         self, url: str, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, timeout_seconds: float
     ) -> ResponseT:
-        await self._uplink.transmit_bytes(
-            _HEADER_SIZE + len(encode(request)), delay_seconds=self._delay_seconds
+        started_at, delay_seconds = time.time(), self._delay_seconds
+        link_seconds = await self._uplink.transmit_bytes(
+            _HEADER_SIZE + len(encode(request)), delay_seconds=delay_seconds
         )
         response = await super().call_endpoint(url, endpoint, request, timeout_seconds=timeout_seconds)
-        await self._downlink.transmit_bytes(len(encode(response)), delay_seconds=self._delay_seconds)
+        link_seconds += await self._downlink.transmit_bytes(
+            len(encode(response)), delay_seconds=delay_seconds
+        )
+        self._record_timing(endpoint.path.rpartition("/")[2], started_at, link_seconds)
         return response
 
     async def download_artifact(
         self, *arguments: Any, on_chunk: Callable[[int], Awaitable[None]], **options: Any
     ) -> Digest | None:
+        started_at, link_seconds = time.time(), 0.0
+
         async def receive_chunk(size: int) -> None:
-            await self._downlink.transmit_bytes(size, delay_seconds=0)
+            nonlocal link_seconds
+            link_seconds += await self._downlink.transmit_bytes(size, delay_seconds=0)
             await on_chunk(size)
 
-        await self._uplink.transmit_bytes(_HEADER_SIZE, delay_seconds=2 * self._delay_seconds)
-        return await super().download_artifact(*arguments, on_chunk=receive_chunk, **options)
+        link_seconds += await self._uplink.transmit_bytes(_HEADER_SIZE, delay_seconds=2 * self._delay_seconds)
+        digest = await super().download_artifact(*arguments, on_chunk=receive_chunk, **options)
+        self._record_timing("download", started_at, link_seconds)
+        return digest
+
+    def _record_timing(self, name: str, started_at: float, link_seconds: float) -> None:
+        wait_seconds = time.time() - started_at - link_seconds
+        self._timings.append(
+            RequestTiming(self.identity.site_id, name, started_at, link_seconds, wait_seconds)
+        )

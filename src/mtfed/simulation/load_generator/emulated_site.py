@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 from typing import cast
 
+import msgspec
 import uvloop
 
 from mtfed import codec
@@ -28,7 +29,7 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.load_generator.emulated_link import ShapedEgress
 from mtfed.simulation.load_generator.emulated_updates import UpdateFactory
-from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
+from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments, RequestTiming
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
@@ -50,15 +51,20 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     raise_open_file_limit()
     gc.set_threshold(_COLLECTION_THRESHOLD)
-    updates = UpdateFactory()
-    uvloop.run(run_concurrently(_run_site(arguments, invited, updates) for invited in arguments.sites))
+    updates, timings = UpdateFactory(), list[RequestTiming]()
+    uvloop.run(
+        run_concurrently(_run_site(arguments, invited, updates, timings) for invited in arguments.sites)
+    )
+    arguments.requests_path.write_bytes(msgspec.json.encode(timings))
 
 
-async def _run_site(arguments: ProcessArguments, invited: InvitedSite, updates: UpdateFactory) -> None:
+async def _run_site(
+    arguments: ProcessArguments, invited: InvitedSite, updates: UpdateFactory, timings: list[RequestTiming]
+) -> None:
     invitation = invited.invitation
     credential = Credential(private_key=secrets.token_bytes(32), token_hash=hash_bytes(invitation.token))
     identity = Identity.from_invitation(invitation, (credential,))
-    async with ShapedEgress(identity, invited.site.link) as egress:
+    async with ShapedEgress(identity, invited.site.link, timings) as egress:
         client = SiteClient(egress)
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call_endpoint(site_api.ENROLL, request)

@@ -102,9 +102,12 @@ async def generate_load(
             processes.append(process)
         results = await _wait_for_rounds(admin, processes, workload.last_round, report_round)
         rounds = [await describe_round(admin, result) for result in results]
-    events = tuple(event for arguments in all_arguments for event in arguments.read_events())
     run = LoadRun(
-        deadline_seconds=settings.deadline_seconds, sites=tuple(sites), rounds=tuple(rounds), events=events
+        deadline_seconds=settings.deadline_seconds,
+        sites=tuple(sites),
+        rounds=tuple(rounds),
+        events=tuple(event for arguments in all_arguments for event in arguments.read_events()),
+        requests=tuple(request for arguments in all_arguments for request in arguments.read_requests()),
     )
     (output_directory / RUN_FILE_NAME).write_bytes(msgspec.json.encode(run))
     return run

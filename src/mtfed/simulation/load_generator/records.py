@@ -24,6 +24,18 @@ class Event(Struct, frozen=True, kw_only=True):
     time: float
 
 
+class RequestTiming(Struct, frozen=True, array_like=True):
+    """One answered request of an emulated site."""
+
+    site_id: str
+    name: str
+    started_at: float
+    link_seconds: float
+    """The time on the site's own link, with the round trip."""
+    wait_seconds: float
+    """The remainder: a handshake, the replica's link and work, and the time for which it holds a request."""
+
+
 class InvitedSite(Struct, frozen=True, kw_only=True):
     site: LoadSite
     invitation: Invitation
@@ -43,6 +55,10 @@ class ProcessArguments(Struct, frozen=True, kw_only=True):
     def events_path(self) -> Path:
         return Path(self.directory, "events.jsonl")
 
+    @property
+    def requests_path(self) -> Path:
+        return Path(self.directory, "requests.json")
+
     def record_event(
         self, site: LoadSite, step: Failpoint, round_number: int, *, age_seconds: float = 0
     ) -> None:
@@ -56,12 +72,19 @@ class ProcessArguments(Struct, frozen=True, kw_only=True):
         """Record when the round opened, and return the seconds until the site's training is to end."""
         age_seconds = max(0.0, self.settings.deadline_seconds - seconds_remaining)
         self.record_event(site, Failpoint.OPEN_WRITTEN, round_number, age_seconds=age_seconds)
+        self.record_event(site, Failpoint.SITE_ASSIGNED, round_number)
         return max(0.0, site.training_seconds - age_seconds)
 
     def read_events(self) -> list[Event]:
         if not self.events_path.exists():
             return []
         return msgspec.json.Decoder(Event).decode_lines(self.events_path.read_bytes())
+
+    def read_requests(self) -> list[RequestTiming]:
+        """A process writes them when it exits."""
+        if not self.requests_path.exists():
+            return []
+        return msgspec.json.decode(self.requests_path.read_bytes(), type=list[RequestTiming])
 
 
 class FinishedRound(Struct, frozen=True, kw_only=True):
@@ -73,8 +96,9 @@ class FinishedRound(Struct, frozen=True, kw_only=True):
 class LoadRun(Struct, frozen=True, kw_only=True):
     """The contents of run.json: one shard's part of a load test."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     deadline_seconds: float
     sites: tuple[LoadSite, ...]
     rounds: tuple[FinishedRound, ...]
     events: tuple[Event, ...]
+    requests: tuple[RequestTiming, ...] = ()

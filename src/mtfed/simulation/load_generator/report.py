@@ -42,6 +42,7 @@ class RoundReport(Struct, frozen=True, kw_only=True):
     upload_megabytes: float
     step_megabytes: float
     opened_at: float
+    training_ended_at: float
     training_to_seal_seconds: float
     """The seal time is that of the replica that committed."""
     deadline_wait_seconds: float
@@ -116,6 +117,7 @@ def _summarize_round(
         upload_megabytes=sum(finished.update_sizes.values()) / 1e6,
         step_megabytes=result.version.step_size / 1e6 if result.version else 0.0,
         opened_at=opened_at,
+        training_ended_at=training_end,
         training_to_seal_seconds=sealed_at - training_end,
         deadline_wait_seconds=max(0.0, sealed_at - max(receipt_times.values(), default=opened_at)),
         training_to_commit_seconds=result.finished_at - training_end,
