@@ -210,20 +210,18 @@ class FaultInjector:
         self.supervisor.start_services(*self.replicas)
 
     def select_process(self, replica: str, role: str) -> psutil.Process:
+        """A replica forks its frontends first, and then as many job processes."""
         main, *children = self.supervisor.list_processes(replica)
-        port = self.observer.addresses[replica][1]
-
-        def get_role(process: psutil.Process) -> str:
-            if process.name() == "etcd":
-                return "etcd"
-            return "frontend" if any(item.laddr.port == port for item in process.net_connections()) else "job"
-
-        if role == "main":
-            return main
-        children = [
-            child for child in children if child.name() == "etcd" or child.cmdline() == main.cmdline()
-        ]
-        return self.generator.choice([child for child in children if get_role(child) == role])
+        workers = sorted(
+            (child for child in children if child.cmdline() == main.cmdline()), key=lambda child: child.pid
+        )
+        processes = {
+            "main": [main],
+            "etcd": [child for child in children if child.name() == "etcd"],
+            "frontend": workers[: len(workers) // 2],
+            "job": workers[len(workers) // 2 :],
+        }
+        return self.generator.choice(processes[role])
 
     def kill_worker(self, role: str) -> None:
         replica = self.generator.choice(self.order_replicas()[:2])
