@@ -9,7 +9,7 @@ FIREFOX := $(or $(MTFED_FIREFOX),$(shell command -v firefox))
 MARKERS := $(if $(CHROMIUM),$(if $(FIREFOX),,not firefox),not browser)
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: demo test coverage lint setup
+.PHONY: demo test test-fast coverage lint setup
 
 demo: setup
 	$(BIN)/mtfed demo $(DEMO_OPTIONS)
@@ -17,7 +17,11 @@ demo: setup
 test: setup
 	$(if $(CHROMIUM),,@echo "No chromium on PATH or at MTFED_CHROMIUM: the dashboard's browser tests do not run.")
 	$(if $(FIREFOX),,@echo "No firefox on PATH or at MTFED_FIREFOX: the dashboard's Firefox tests do not run.")
+	@$(BIN)/python -m compileall -q -j 0 src
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
+
+test-fast: setup
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal -m "not slow and not browser" $(PYTEST_OPTIONS)
 
 coverage: override PYTEST_OPTIONS += --cov --cov-report=term --cov-report=html
 coverage: test

@@ -6,7 +6,6 @@ from asyncio.selector_events import BaseSelectorEventLoop
 
 import msgspec
 import pytest
-import torch
 
 from mtfed.learning import schedule
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
@@ -35,15 +34,6 @@ def close_late_connections():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(BaseSelectorEventLoop, "_accept_connection2", create_transport_if_serving)
         yield
-
-
-@pytest.fixture
-def single_threaded_torch():
-    """As in a site process. More threads change the order of sums, and are slow on a busy machine."""
-    thread_count = torch.get_num_threads()
-    torch.set_num_threads(1)
-    yield
-    torch.set_num_threads(thread_count)
 
 
 @pytest.fixture(scope="session")

@@ -105,7 +105,7 @@ def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas():
         )
 
 
-@settings(derandomize=True, deadline=None, max_examples=6)
+@settings(max_examples=6)
 @given(strategies.permutations(SITE_IDS), strategies.integers(1, 4), strategies.integers(0, len(SITE_IDS)))
 def test_arrival_order_early_additions_and_thread_count_change_no_bit(
     large_round, site_ids, thread_count, early_count

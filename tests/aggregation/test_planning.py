@@ -2,7 +2,7 @@ import math
 
 import numpy as np
 import pytest
-from hypothesis import given, settings, strategies
+from hypothesis import given, strategies
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, select_members
@@ -167,7 +167,6 @@ def test_a_low_cap_leaves_each_site_one_label(factor):
     assert federation.plan_round().total_label_counts["rare"] == len(SITE_IDS)
 
 
-@settings(derandomize=True, deadline=None)
 @given(LABEL_COUNTS)
 def test_any_label_counts_give_a_valid_plan_whose_shares_sum_to_the_task_weights(label_counts):
     plan = Federation(label_counts=label_counts).plan_round()

@@ -148,7 +148,7 @@ def test_any_magnitude_is_encoded_alike(scale):
     assert compute_projection(decode_delta(SMALL_LAYOUT, payload), delta) == pytest.approx(1, abs=1 / 64)
 
 
-@settings(derandomize=True, deadline=None, max_examples=100, database=None)
+@settings(max_examples=100)
 @given(
     sizes=strategies.lists(strategies.sampled_from([1, 2, 4095, 4096, 4097, 9000]), min_size=1, max_size=5),
     bits=strategies.floats(0.001, 32),

@@ -95,14 +95,14 @@ def compute_expected_channels(events, subject_id, prediction_time, spec):
     return channels
 
 
-@settings(derandomize=True, deadline=None, max_examples=80)
+@settings(max_examples=80)
 @given(EVENTS, ROWS)
 def test_channels_match_their_definition(events, rows):
     expected = [[compute_expected_channels(events, *row, spec) for spec in FEATURES] for row in rows]
     np.testing.assert_allclose(compute_features(events, rows), expected, atol=1e-6)
 
 
-@settings(derandomize=True, deadline=None, max_examples=40)
+@settings(max_examples=40)
 @given(EVENTS, ROWS, st.randoms(use_true_random=False))
 def test_repeated_and_reordered_events_give_identical_features(events, rows, random):
     repeated = [event for event in events for _ in range(random.randint(1, 5))]
@@ -110,7 +110,7 @@ def test_repeated_and_reordered_events_give_identical_features(events, rows, ran
     np.testing.assert_array_equal(compute_features(repeated, rows), compute_features(events, rows))
 
 
-@settings(derandomize=True, deadline=None, max_examples=40)
+@settings(max_examples=40)
 @given(EVENTS, ROWS)
 def test_events_after_the_prediction_time_have_no_effect(events, rows):
     subject_id, time = rows[0]

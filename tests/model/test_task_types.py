@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 import torch
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from mtfed.model.losses import create_task_loss
@@ -25,7 +25,6 @@ def test_gradients_and_curvatures_are_the_derivatives_of_the_loss(task_loss):
     assert curvatures.max() <= task_loss.task_type.maximum_curvature
 
 
-@settings(derandomize=True, deadline=None)
 @given(st.lists(st.tuples(st.integers(-3, 3), st.booleans()), max_size=40))
 def test_curve_areas_match_their_definitions_with_ties(rows):
     scores, labels = np.array([*rows, (0, True), (1, False)], np.float32).T

@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -45,7 +45,6 @@ logs = st.none() | st.builds(create_log, st.integers(1, 4), st.integers(1, 4), s
 clusters = st.sampled_from([1, 3, 5]).flatmap(lambda count: st.lists(logs, min_size=count, max_size=count))
 
 
-@settings(derandomize=True, deadline=None)
 @given(clusters, st.booleans(), st.randoms())
 def test_cold_start_is_exactly_a_majority_with_the_newest_log_and_term(logs, follows_failure, random):
     reports = create_agreed_reports(logs, follows_failure=follows_failure)
