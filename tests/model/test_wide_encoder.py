@@ -1,22 +1,26 @@
 """The fast paths of `WideEncoder` against autograd on the full matrices."""
 
 import functools
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 import torch
 
 from mtfed.codec import create_initial_model
-from mtfed.model.encoders import gated_block
 from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.model.encoders.encoder import Encoder
-from mtfed.model.encoders.gated_block import has_kernel
+from mtfed.model.encoders.gated_block import GatedBlock, Quantizer, has_kernel
+from mtfed.model.encoders.vectors import INPUT_LIMIT
 from mtfed.protocol.definition import DEFINITION_VERSION, Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
 from tests.model.training_setup import create_schema
 
 GATE_COUNT = 3 * 1024
-TOLERANCES = {"float32": 1e-4, "bfloat16": 1e-2}
+TOLERANCES = {"float32": 1e-4, "int8": 4 / INPUT_LIMIT}
+"""Each factor of a product is rounded to 1 / `INPUT_LIMIT` of the largest in its row, or finer."""
 
 
 def embed_without_chunks(module, features):
@@ -28,14 +32,11 @@ def embed_without_chunks(module, features):
     return hidden.view(len(hidden), 2, -1).mean(1) + units @ module.gated_projection
 
 
-@pytest.fixture(params=[*TOLERANCES, "tiles"])
-def precision(request, monkeypatch):
-    if request.param != "float32" and not has_kernel(torch.device("cpu")):
-        pytest.skip("the CPU has no AVX-512 BF16")
-    if request.param == "tiles" and not gated_block.has_tiles():
-        pytest.skip("the CPU has no AMX")
-    monkeypatch.setattr(gated_block, "has_tiles", lambda: request.param == "tiles")
-    return request.param.replace("tiles", "bfloat16")
+@pytest.fixture(params=TOLERANCES)
+def precision(request):
+    if request.param == "int8" and not has_kernel(torch.device("cpu")):
+        pytest.skip("the CPU has no AVX2")
+    return request.param
 
 
 @pytest.fixture
@@ -68,9 +69,9 @@ def _thread_count(request):
 def test_adapters_train_as_the_full_matrices_do(encoder, precision, shapes):
     values = create_initial_model(encoder.layout, 1).encoder
     initial_values, subspace = values.copy(), Subspace(seed=b"seed", shapes=shapes)
-    encoder.module.allows_bfloat16 = precision == "bfloat16"
+    encoder.module.quantizer = Quantizer() if precision == "int8" else None
     actual = train_encoder(encoder, values, subspace)
-    encoder.module.adapted_names, encoder.module.allows_bfloat16 = (), False
+    encoder.module.adapted_names, encoder.module.quantizer = (), None
     encoder.module.forward = functools.partial(embed_without_chunks, encoder.module)
     expected = train_encoder(encoder, values, subspace)
     assert max(map(measure_error, actual, expected)) < TOLERANCES[precision]
@@ -85,7 +86,7 @@ def test_inference_matches_the_training_pass(encoder, precision, scale):
     features = scale * create_features(70)
     with encoder.bind_parameters(values, torch.zeros_like(values)):
         expected = encoder.embed(features).detach()
-    encoder.module.allows_bfloat16 = precision == "bfloat16"
+    encoder.module.quantizer = Quantizer() if precision == "int8" else None
     with encoder.bind_parameters(values):
         assert (
             measure_error(encoder.embed(features), expected)
@@ -101,3 +102,61 @@ def test_inference_is_float32_after_a_round(encoder):
             rounded = encoder.embed(create_features(5))
         assert torch.equal(encoder.embed(create_features(5)), expected)
     assert torch.equal(rounded, expected) != has_kernel(encoder.device)
+
+
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+def test_kernel_rounds_each_row_by_itself(precision):
+    generator = torch.manual_seed(0)
+    shapes = (2048, 128), (1024, 64), (1024,), (40, 128)
+    *weights, hidden = (torch.randn(shape, generator=generator) for shape in shapes)
+    block = GatedBlock(*weights, (), Quantizer())
+    expected = block.compute_output(hidden)
+    hidden[0], hidden[1], hidden[2] = 1e6 * hidden[0], torch.nan, 0
+    actual = block.compute_output(hidden)
+    assert torch.equal(actual[3:], expected[3:])
+    assert actual[0].isfinite().all()
+    assert actual[2].abs().max() < 1e-20
+
+
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+def test_kernel_follows_the_bound_version(encoder, precision):
+    features = create_features(5)
+
+    def embed_features(seed):
+        """The version's memory is freed, so that the next one can get its address."""
+        with encoder.bind_parameters(torch.from_numpy(create_initial_model(encoder.layout, seed).encoder)):
+            return encoder.embed(features)
+
+    with encoder.use_fast_kernels():
+        actual = [embed_features(seed) for seed in (1, 2, 1, 3)]
+    for embeddings, seed in zip(actual, (1, 2, 1, 3), strict=True):
+        with encoder.use_fast_kernels():
+            assert torch.equal(embeddings, embed_features(seed))
+
+
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+def test_kernel_is_exact_for_weights_and_inputs_of_8_bits(precision):
+    """With gates of zero, a unit is its value times a constant. Only one unit of a chunk has a projection."""
+    generator = torch.manual_seed(0)
+    hidden = torch.randint(-INPUT_LIMIT, INPUT_LIMIT + 1, (70, 128), generator=generator).float()
+    expansion = torch.randint(-127, 128, (3, 2, 1024, 128), generator=generator).float()
+    projection, rows = torch.zeros(GATE_COUNT, 64), [5, 1024 + 700, GATE_COUNT - 1]
+    projection[rows] = torch.randint(-127, 128, (3, 64), generator=generator).float()
+    hidden[:, 0], hidden[0], expansion[..., 0], expansion[:, 0] = INPUT_LIMIT, INPUT_LIMIT, 127, 0
+    expansion[0, 1, 5], projection[rows, 0] = 127, 127  # The largest sum, which must not saturate.
+    actual, expected = (
+        GatedBlock(expansion.view(-1, 128), projection, torch.ones(1024), (), quantizer).compute_output(
+            hidden
+        )
+        for quantizer in (Quantizer(), None)
+    )
+    assert measure_error(actual, expected) < 5e-4  # The reciprocal in tanh has 12 bits.
+
+
+@pytest.mark.skipif(INPUT_LIMIT < 127, reason="the other tests have run the AVX2 kernel")
+def test_kernel_for_avx2():
+    environment = os.environ | {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma"}
+    command = [sys.executable, "-m", "pytest", "-q", "-pno:cacheprovider", __file__, "-k", "int8"]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout
+    assert "skipped" not in result.stdout

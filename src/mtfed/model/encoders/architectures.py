@@ -13,7 +13,7 @@ from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
-from mtfed.model.encoders.gated_block import GatedBlock, compile_block_kernel, has_kernel
+from mtfed.model.encoders.gated_block import GatedBlock, Quantizer, compile_block_kernel, has_kernel
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
 from mtfed.model.encoders.series_basis import BASIS_SIZE, SeriesBasis, has_quantity
 from mtfed.model.encoders.sparse_product import compile_product_kernels
@@ -89,7 +89,7 @@ class EncoderControls:
     """By matrix, the indexes of the rows of the codes with a quantity. Their rates follow their weights."""
 
     dropout_rate = 0.0
-    allows_bfloat16 = False
+    quantizer: Quantizer | None = None
     adapters: tuple[RowAdapter, ...] = ()
 
     def compile_kernels(self, device: torch.device) -> None:
@@ -292,7 +292,7 @@ class WideEncoder(BuiltinEncoder):
         output = hidden.view(len(hidden), -1, EMBEDDING_SIZE).mean(1)
         if self.adapters or not torch.is_grad_enabled():
             block = GatedBlock(
-                self.gated_expansion, self.gated_projection, biases / 2, self.adapters, self.allows_bfloat16
+                self.gated_expansion, self.gated_projection, biases / 2, self.adapters, self.quantizer
             )
             return output + block.compute_output(hidden)
         chunks = (

@@ -25,6 +25,7 @@ from mtfed.model.encoders.architectures import (
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.device import cast_operands, select_device
+from mtfed.model.encoders.gated_block import Quantizer
 from mtfed.model.encoders.linear_layers import replace_linear_passes
 from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.encoders.trained_tensors import HashedMatrix, RowAdapter, TrainedTensor
@@ -171,13 +172,13 @@ class Encoder:
 
     @contextlib.contextmanager
     def use_fast_kernels(self) -> Iterator[None]:
-        """In the block, large products may round differently: a built-in encoder's factors to bfloat16."""
-        self.controls.allows_bfloat16 = True
+        """In the block, large products may round differently: a built-in encoder's factors to 8 bits."""
+        self.controls.quantizer = Quantizer()
         try:
             with replace_linear_passes(self.module, self._find_matrix):
                 yield
         finally:
-            self.controls.allows_bfloat16 = False
+            self.controls.quantizer = None
 
     def _find_matrix(self, parameter: Tensor) -> HashedMatrix | None:
         matrices = (tensor for tensor in self.trained_tensors if isinstance(tensor, HashedMatrix))

@@ -2,25 +2,54 @@
 
 The block is `(tanh(gates + biases) * values) @ projection`, where `gates` and `values` are products of the
 input and `expansion`. Adapters add to both products, and the backward pass recomputes the activations.
-journal/wide-encoder.md has the measurements.
+journal/wide-encoder.md and journal/integer-kernel.md have the measurements.
 """
 
-import functools
+import itertools
 from dataclasses import dataclass
 from typing import Any
 
-import numba
 import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from mtfed.codec import Vector
 from mtfed.codec.parallel import run_tasks
 from mtfed.codec.subspace import AxisHash
-from mtfed.model.encoders.device import has_bfloat16_instructions
-from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, run_block
+from mtfed.model.encoders.gated_kernels import (
+    CHUNK_GATE_COUNT,
+    UNIT_WEIGHT_COUNT,
+    Bytes,
+    quantize_weights,
+    run_block,
+)
 from mtfed.model.encoders.trained_tensors import RowAdapter, add_expansion, add_projection
-from mtfed.model.encoders.vectors import HAS_TILES, LANE_COUNT
+from mtfed.model.encoders.vectors import IS_SUPPORTED, LANE_COUNT
+
+
+class Quantizer:
+    """Holds the 8-bit copy of the matrices that it saw last. They must not change while it exists."""
+
+    def __init__(self) -> None:
+        self._expansion = torch.empty(0)
+        """The reference keeps other weights from getting the same address."""
+        self._weights, self._scales = np.empty(0, np.uint8), np.empty(0, np.float32)
+
+    def quantize_matrices(self, expansion: Tensor, projection: Tensor) -> tuple[Bytes, Vector]:
+        """Return the `weights` and the `scales` of `run_block`."""
+        gate_count = len(projection)
+        if len(self._scales) != 3 * gate_count:
+            self._weights = np.empty(gate_count * UNIT_WEIGHT_COUNT, np.uint8)
+            self._scales = np.empty(3 * gate_count, np.float32)
+        if expansion.data_ptr() != self._expansion.data_ptr():
+            arrays = _get_array(expansion), _get_array(projection), self._weights, self._scales
+            bounds = _divide_gates(gate_count)
+            run_tasks(
+                lambda part: quantize_weights(part[0], part[1], *arrays), bounds, thread_count=len(bounds)
+            )
+            self._expansion = expansion.detach()
+        return self._weights, self._scales
 
 
 @dataclass(frozen=True)
@@ -31,7 +60,8 @@ class GatedBlock:
     """Of one chunk's gates."""
     adapters: tuple[RowAdapter, ...]
     """Empty, or those of `expansion` and of `projection`."""
-    allows_bfloat16: bool
+    quantizer: Quantizer | None
+    """None computes in float32."""
 
     def compute_output(self, hidden: Tensor) -> Tensor:
         if not self.adapters and len(hidden) == 1:
@@ -58,7 +88,7 @@ class GatedBlock:
             if gradients
             else (self.projection.shape[1], hashes[1].bucket_count if hashes else 0)
         )
-        run = self._run_kernel if self.allows_bfloat16 and has_kernel(hidden.device) else self._run_chunks
+        run = self._run_kernel if self.quantizer and has_kernel(hidden.device) else self._run_chunks
         result, bucket_result = run(hashes, sizes, hidden, changes, *gradients)
         return result, bucket_result
 
@@ -95,27 +125,18 @@ class GatedBlock:
     def _run_kernel(
         self, hashes: list[AxisHash[Tensor]], sizes: tuple[int, int], hidden: Tensor, *inputs: Tensor
     ) -> list[Tensor]:
-        empty, (changes, *gradients) = torch.empty(0), inputs
-        tensors = [self.expansion, self.projection, self.biases]
-        tensors += [axis.weights for axis in hashes] or [empty, empty]
-        tensors += [_create_tiles(_pack_pairs(hidden)), _create_tiles(changes)]
-        tensors += (
-            [_create_tiles(_pack_pairs(gradients[0])), _create_tiles(gradients[1])]
-            if gradients
-            else [empty] * 2
-        )
-        arrays = [tensor.detach().flatten().numpy() for tensor in tensors]
-        chunk_count = len(self.projection) // CHUNK_GATE_COUNT
-        thread_count = min(torch.get_num_threads(), chunk_count)
-        bounds = np.arange(thread_count + 1) * chunk_count // thread_count * CHUNK_GATE_COUNT
+        assert self.quantizer is not None
+        weights, empty = self.quantizer.quantize_matrices(self.expansion, self.projection), torch.empty(0)
+        tensors = [self.biases, *([axis.weights for axis in hashes] or [empty, empty])]
+        tensors += [*map(_create_tiles, (hidden, *inputs)), *[empty] * (3 - len(inputs))]
+        arrays, bounds = [*map(_get_array, tensors)], _divide_gates(len(self.projection))
         tile_count = -(-len(hidden) // LANE_COUNT)
-        results = [torch.zeros(thread_count, tile_count, size, LANE_COUNT) for size in sizes]
+        results = [torch.zeros(len(bounds), tile_count, size, LANE_COUNT) for size in sizes]
 
         def run_part(index: int) -> None:
-            outputs = (result[index].flatten().numpy() for result in results)
-            run_block(bounds[index], bounds[index + 1], has_tiles(), *arrays, *outputs)
+            run_block(*bounds[index], *weights, *arrays, *(_get_array(result[index]) for result in results))
 
-        run_tasks(run_part, range(thread_count), thread_count=thread_count)
+        run_tasks(run_part, range(len(bounds)), thread_count=len(bounds))
         return [result.sum(0).mT.flatten(0, 1)[: len(hidden)] for result in results]
 
 
@@ -132,23 +153,25 @@ class _BlockFunction(torch.autograd.Function):
 
 
 def has_kernel(device: torch.device) -> bool:
-    """Return whether `device` has the kernel's instructions, and Numba compiles for this very CPU."""
-    is_host_target = numba.config.CPU_NAME is None and numba.config.CPU_FEATURES is None  # type: ignore[attr-defined]
-    return is_host_target and has_bfloat16_instructions(device)
-
-
-@functools.cache
-def has_tiles() -> bool:
-    """Return whether the CPU has AMX, and the operating system lets this process use it."""
-    return HAS_TILES and torch.cpu._init_amx()  # noqa: SLF001
+    return device.type == "cpu" and IS_SUPPORTED
 
 
 def compile_block_kernel() -> None:
-    run_block(0, 0, False, *[torch.empty(0).numpy()] * 11)
+    weights, vector = np.empty(0, np.uint8), np.empty(0, np.float32)
+    quantize_weights(0, 0, vector, vector, weights, vector)
+    run_block(0, 0, weights, *[vector] * 10)
 
 
-def _pack_pairs(rows: Tensor) -> Tensor:
-    return rows.bfloat16().contiguous().view(torch.float32)
+def _divide_gates(gate_count: int) -> list[tuple[int, int]]:
+    """Return the first and the stop gate of each thread."""
+    chunk_count = gate_count // CHUNK_GATE_COUNT
+    thread_count = min(torch.get_num_threads(), chunk_count)
+    bounds = [index * chunk_count // thread_count * CHUNK_GATE_COUNT for index in range(thread_count + 1)]
+    return list(itertools.pairwise(bounds))
+
+
+def _get_array(tensor: Tensor) -> Vector:
+    return tensor.detach().flatten().numpy()
 
 
 def _create_tiles(rows: Tensor) -> Tensor:

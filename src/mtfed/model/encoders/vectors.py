@@ -1,7 +1,7 @@
-"""A Numba type of `LANE_COUNT` float32 values in registers, with bfloat16 products.
+"""A Numba type of `LANE_COUNT` float32 values in two registers, with products of 8-bit integers.
 
-The operations need AVX-512 BF16, and check no bounds. A *pair* is two bfloat16 values in one float32 lane.
-`multiply_tiles` needs Intel's AMX too.
+The operations need AVX2, use AVX-512 VNNI where Numba's target has it, and check no bounds. A *quad* is four
+8-bit integers in one 32-bit lane.
 """
 
 import operator
@@ -9,34 +9,42 @@ from collections.abc import Callable
 from typing import Any, cast
 
 import numba
-from llvmlite import binding, ir  # type: ignore[import-untyped]
+from llvmlite import ir  # type: ignore[import-untyped]
 from numba.core import cgutils
+from numba.core.registry import cpu_target
 from numba.extending import intrinsic, models, overload, register_model
 
-from mtfed.codec.kernels import CACHE_LINE_SIZE
+_TARGET_FEATURES = set(cpu_target.target_context.codegen().magic_tuple()[2].split(","))
+IS_SUPPORTED = {"+avx2", "+fma"} <= _TARGET_FEATURES
+_HAS_VNNI = {"+avx512vnni", "+avx512bw"} <= _TARGET_FEATURES
 
-LANE_COUNT = 32
-_REGISTER_LANE_COUNT = 16
-SUM_COUNT = 8
+_REGISTER_LANE_COUNT = 16 if _HAS_VNNI else 8
+LANE_COUNT = 2 * _REGISTER_LANE_COUNT
+_SUM_COUNT = 8 if _HAS_VNNI else 4
 """The vectors that a product accumulates at once. They fill half of the registers."""
-HAS_TILES = bool(binding.get_host_cpu_features().get("amx-bf16"))
-"""Otherwise the operations on tiles do nothing."""
-_TILE_SIZE = 16
-"""A tile has this many rows, each of one register."""
+INPUT_LIMIT = 127 if _HAS_VNNI else 63
+"""The largest magnitude of a product's input. AVX2 adds two products in 16 bits, which must not saturate."""
+WEIGHT_OFFSET = 128
+"""The instructions need one unsigned operand, so a weight is stored plus this."""
+_PREFETCH_DISTANCE = 1024
+"""In quads."""
+_ROUNDING_OFFSET = 1.5 * 2**23
+"""Added to a small float32, it leaves the nearest integer in the low bits."""
 
 _INTEGER = ir.IntType(32)
 _VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_INTEGER_VECTOR = ir.VectorType(_INTEGER, LANE_COUNT)
 _FLOATS = ir.VectorType(ir.FloatType(), _REGISTER_LANE_COUNT)
-# LLVM 15 declares its bfloat16 intrinsics with these integer types, and later versions upgrade them.
-_PAIRS = ir.VectorType(_INTEGER, _REGISTER_LANE_COUNT)
-_BFLOATS = ir.VectorType(ir.IntType(16), LANE_COUNT)
+_QUADS = ir.VectorType(_INTEGER, _REGISTER_LANE_COUNT)
+_SHORTS = ir.VectorType(ir.IntType(16), 2 * _REGISTER_LANE_COUNT)
+_BYTES = ir.VectorType(ir.IntType(8), 4 * _REGISTER_LANE_COUNT)
 
 
 class _VectorType(numba.types.Type):
     pass
 
 
-_vector_type = _VectorType("float32x32")
+_vector_type = _VectorType(f"float32x{LANE_COUNT}")
 register_model(_VectorType)(lambda manager, type_: models.PrimitiveModel(manager, type_, _VECTOR))
 
 
@@ -52,22 +60,16 @@ class _Builder:
             cgutils.get_or_insert_function(self.code.module, function_type, name), arguments
         )
 
-    def call_tile_instruction(self, name: str, *arguments: Any) -> None:
-        """A Python integer is the number of a tile."""
-        if HAS_TILES:
-            operands = (ir.IntType(8)(item) if isinstance(item, int) else item for item in arguments)
-            self.call(f"llvm.x86.{name}", ir.VoidType(), *operands)
-
     def get_offset(self, start: Any, index: Any, stride: Any) -> Any:
         index, stride = (start.type(value) if isinstance(value, int) else value for value in (index, stride))
         return self.code.add(start, self.code.mul(index, stride))
 
-    def prefetch_line(self, address: Any) -> None:
-        pointer = self.code.inttoptr(address, ir.IntType(8).as_pointer())
-        self.call("llvm.prefetch.p0", ir.VoidType(), pointer, *map(_INTEGER, (0, 2, 1)))
-
     def get_pointer(self, array: Any, index: Any, value_type: Any = _VECTOR) -> Any:
         return self.code.bitcast(self.code.gep(array, [index]), value_type.as_pointer())
+
+    def prefetch_line(self, array: Any, index: Any) -> None:
+        pointer = self.get_pointer(array, index, ir.IntType(8))
+        self.call("llvm.prefetch.p0", ir.VoidType(), pointer, *map(_INTEGER, (0, 2, 1)))
 
     def load(self, array: Any, index: Any, value_type: Any = _VECTOR) -> Any:
         return self.code.load(self.get_pointer(array, index, value_type), align=4)
@@ -84,9 +86,17 @@ class _Builder:
         first = self.code.insert_element(ir.VectorType(value.type, 1)(None), value, _INTEGER(0))
         return self.shuffle(first, first, [0] * lane_count)
 
-    def convert_to_bfloat16(self, vector: Any) -> Any:
-        low, high = (self.shuffle(vector, vector, [*range(start, start + 16)]) for start in (0, 16))
-        return self.call("llvm.x86.avx512bf16.cvtne2ps2bf16.512", _BFLOATS, high, low)
+    def split_registers(self, vector: Any) -> list[Any]:
+        starts = (0, _REGISTER_LANE_COUNT)
+        return [self.shuffle(vector, vector, [*range(start, start + starts[1])]) for start in starts]
+
+    def add_products(self, sums: Any, weights: Any, inputs: Any) -> Any:
+        """Add to each lane of `sums` the dot product of an unsigned quad and a signed one."""
+        if _HAS_VNNI:  # LLVM 15 declares the intrinsic with these types, and later versions upgrade them.
+            return self.call("llvm.x86.avx512.vpdpbusd.512", _QUADS, sums, weights, inputs)
+        operands = (self.code.bitcast(quads, _BYTES) for quads in (weights, inputs))
+        pair_sums = self.call("llvm.x86.avx2.pmadd.ub.sw", _SHORTS, *operands)
+        return self.code.add(sums, self.call("llvm.x86.avx2.pmadd.wd", _QUADS, pair_sums, _SHORTS(1)))
 
 
 def _define_operation(result_type: Any, generate: Callable[..., Any], *, has_indexes: bool = False) -> Any:
@@ -124,174 +134,101 @@ def _overload_operator(function: Callable[..., Any], instruction: str) -> None:
 _overload_operator(operator.add, "fadd")
 _overload_operator(operator.sub, "fsub")
 _overload_operator(operator.mul, "fmul")
+_overload_operator(operator.truediv, "fdiv")
+
+
+def _generate_bound(builder: _Builder, comparison: str, vector: Any, bound: Any) -> Any:
+    """Return `bound` in the lanes where `comparison` holds, and `vector` in the others."""
+    bound = builder.broadcast(bound)
+    return builder.code.select(builder.code.fcmp_ordered(comparison, vector, bound), bound, vector)
 
 
 def _generate_clip(builder: _Builder, vector: Any, minimum: Any, maximum: Any) -> Any:
-    for comparison, bound in (("<", builder.broadcast(minimum)), (">", builder.broadcast(maximum))):
-        vector = builder.code.select(builder.code.fcmp_ordered(comparison, vector, bound), bound, vector)
-    return vector
+    return _generate_bound(builder, ">", _generate_bound(builder, "<", vector, minimum), maximum)
+
+
+def _generate_magnitude(builder: _Builder, largest: Any, vector: Any) -> Any:
+    magnitudes = builder.call(f"llvm.fabs.v{LANE_COUNT}f32", _VECTOR, vector)
+    return _generate_bound(builder, "<", magnitudes, largest)
 
 
 def _generate_reciprocal(builder: _Builder, vector: Any) -> Any:
-    halves = (builder.shuffle(vector, vector, [*range(start, start + 16)]) for start in (0, 16))
     low, high = (
         builder.call("llvm.x86.avx512.rcp14.ps.512", _FLOATS, half, half, ir.IntType(16)(-1))
-        for half in halves
+        if _HAS_VNNI
+        else builder.call("llvm.x86.avx.rcp.ps.256", _FLOATS, half)
+        for half in builder.split_registers(vector)
     )
     return builder.shuffle(low, high, [*range(LANE_COUNT)])
 
 
-def _generate_transposition(builder: _Builder, target: Any, source: Any, row_count: Any, width: Any) -> None:
-    code, size, zero = builder.code, _REGISTER_LANE_COUNT, width.type(0)
-    with (
-        cgutils.for_range_slice(code, zero, row_count, width.type(size)) as (row, _),
-        cgutils.for_range_slice(code, zero, width, width.type(size)) as (column, _),
-    ):
-        start = builder.get_offset(column, row, width)
-        rows = [
-            builder.load(source, builder.get_offset(start, index, width), _FLOATS) for index in range(size)
-        ]
-        for _ in range(size.bit_length() - 1):  # Each step interleaves the first half with the second.
-            rows = [
-                builder.shuffle(first, second, [half + lane // 2 + lane % 2 * size for lane in range(size)])
-                for first, second in zip(rows[: size // 2], rows[size // 2 :], strict=True)
-                for half in (0, size // 2)
-            ]
-        start = builder.get_offset(row, column, row_count)
-        for index, values in enumerate(rows):
-            builder.store(target, builder.get_offset(start, index, row_count), values)
-
-
-def _generate_pack(builder: _Builder, first: Any, second: Any) -> Any:
-    indexes = [lane + offset for lane in range(LANE_COUNT) for offset in (0, LANE_COUNT)]
-    pairs = builder.shuffle(builder.convert_to_bfloat16(first), builder.convert_to_bfloat16(second), indexes)
-    return builder.code.bitcast(pairs, _VECTOR)
+def _generate_quads(builder: _Builder, *vectors: Any) -> Any:
+    code, quads = builder.code, _INTEGER_VECTOR(0)
+    for index, vector in enumerate(vectors):
+        rounded = code.fadd(vector, _VECTOR(_ROUNDING_OFFSET), flags=["contract"])
+        low_bytes = code.and_(code.bitcast(rounded, _INTEGER_VECTOR), _INTEGER_VECTOR(255))
+        quads = code.or_(quads, code.shl(low_bytes, _INTEGER_VECTOR(8 * index)))
+    return code.bitcast(quads, _VECTOR)
 
 
 def _generate_product(builder: _Builder, *arguments: Any) -> None:
-    sums, sum_start, accumulates, weights, weight_start, inputs, input_start = arguments[:7]
-    sum_count, input_count, *prefetched_addresses = arguments[7:]
-    code, offset, index_type, halves = (
-        builder.code,
-        builder.get_offset,
-        sum_start.type,
-        (0, _REGISTER_LANE_COUNT),
-    )
-    registers = [cgutils.alloca_once(code, _FLOATS) for _ in range(SUM_COUNT * len(halves))]
-    with cgutils.for_range(code, code.udiv(sum_count, index_type(SUM_COUNT))) as group:
-        first_sum = code.mul(group.index, index_type(SUM_COUNT))
-        sum_indexes = [
-            offset(offset(sum_start, first_sum, LANE_COUNT), index, _REGISTER_LANE_COUNT)
-            for index in range(len(registers))
-        ]
-        for register, index in zip(registers, sum_indexes, strict=True):
-            initial = code.select(
-                cgutils.as_bool_bit(code, accumulates), builder.load(sums, index, _FLOATS), _FLOATS(None)
-            )
-            code.store(initial, register)
-        with cgutils.for_range(code, input_count) as loop:
-            for address in prefetched_addresses:
-                builder.prefetch_line(
-                    offset(address, offset(loop.index, group.index, input_count), CACHE_LINE_SIZE)
-                )
-            first_input = offset(input_start, loop.index, LANE_COUNT)
-            pairs = [builder.load(inputs, offset(first_input, half, 1), _PAIRS) for half in halves]
-            first_weight = offset(offset(weight_start, first_sum, input_count), loop.index, 1)
-            for index, register in enumerate(registers):
-                weight = builder.load(weights, offset(first_weight, index // 2, input_count), _INTEGER)
-                operands = (
-                    code.load(register),
-                    pairs[index % 2],
-                    builder.broadcast(weight, _REGISTER_LANE_COUNT),
-                )
-                code.store(builder.call("llvm.x86.avx512bf16.dpbf16ps.512", _FLOATS, *operands), register)
-        for register, index in zip(registers, sum_indexes, strict=True):
-            builder.store(sums, index, code.load(register))
-
-
-def _generate_tile_product(builder: _Builder, *arguments: Any) -> None:
-    """Tiles 0 to 3 have 32 sums, 4 and 5 their weights, and 6 and 7 the two halves of the inputs."""
-    sums, sum_start, accumulates, weights, weight_start, inputs, input_start, sum_count, input_count = (
-        arguments
-    )
+    sums, sum_start, sum_count, accumulates = arguments[:4]
+    weights, weight_start, sum_stride, input_stride, inputs, input_start, input_count, scales = arguments[4:]
     code, offset, index_type = builder.code, builder.get_offset, sum_start.type
 
-    def move_tile(instruction: str, tile: int, array: Any, start: Any, stride: Any) -> None:
-        pointer = builder.get_pointer(array, start, ir.IntType(8))
-        builder.call_tile_instruction(instruction, tile, pointer, offset(index_type(0), stride, 4))
+    def multiply_weights(initial_values: list[Any], load_weights: Callable[[Any], list[Any]]) -> list[Any]:
+        """Return two registers for each quad that `load_weights` gives for an input's index."""
+        registers = [cgutils.alloca_once_value(code, value) for value in initial_values]
+        with cgutils.for_range(code, input_count) as loop:
+            first_input = offset(input_start, loop.index, LANE_COUNT)
+            halves = [
+                builder.load(inputs, offset(first_input, half, _QUADS.count), _QUADS) for half in (0, 1)
+            ]
+            quads = [builder.broadcast(quad, _QUADS.count) for quad in load_weights(loop.index)]
+            for index, register in enumerate(registers):
+                total = builder.add_products(code.load(register), quads[index // 2], halves[index % 2])
+                code.store(total, register)
+        return [code.load(register) for register in registers]
 
-    with cgutils.for_range_slice(code, index_type(0), sum_count, index_type(2 * _TILE_SIZE)) as (
-        first_sum,
-        _,
-    ):
-        rows = [offset(first_sum, index, _TILE_SIZE) for index in range(2)]
-        starts = [
-            offset(offset(sum_start, row, LANE_COUNT), half, _TILE_SIZE) for row in rows for half in (0, 1)
-        ]
-        with code.if_else(cgutils.as_bool_bit(code, accumulates)) as (if_accumulating, otherwise):
-            with if_accumulating:
-                for tile, start in enumerate(starts):
-                    move_tile("tileloadd64", tile, sums, start, LANE_COUNT)
-            with otherwise:
-                for tile in range(len(starts)):
-                    builder.call_tile_instruction("tilezero", tile)
-        with cgutils.for_range_slice(code, index_type(0), input_count, index_type(_TILE_SIZE)) as (first, _):
-            for index, row in enumerate(rows):
-                start = offset(offset(weight_start, row, input_count), first, 1)
-                move_tile("tileloadd64", 4 + index, weights, start, input_count)
-                start = offset(offset(input_start, first, LANE_COUNT), index, _TILE_SIZE)
-                move_tile("tileloadd64", 6 + index, inputs, start, LANE_COUNT)
-            for tile in range(len(starts)):
-                builder.call_tile_instruction("tdpbf16ps", tile, 4 + tile // 2, 6 + tile % 2)
-        for tile, start in enumerate(starts):
-            move_tile("tilestored64", tile, sums, start, LANE_COUNT)
+    offset_quad = _INTEGER(int.from_bytes(bytes([WEIGHT_OFFSET] * 4), signed=True))
+    corrections = [code.neg(total) for total in multiply_weights([_QUADS(0)] * 2, lambda _: [offset_quad])]
+    with cgutils.for_range_slice(code, index_type(0), sum_count, index_type(_SUM_COUNT)) as (first_sum, _):
 
+        def load_weights(input_index: Any) -> list[Any]:
+            consumed = offset(offset(weight_start, first_sum, input_count), input_index, _SUM_COUNT)
+            builder.prefetch_line(weights, offset(consumed, _PREFETCH_DISTANCE, 1))
+            first = offset(offset(weight_start, first_sum, sum_stride), input_index, input_stride)
+            return [
+                builder.load(weights, offset(first, index, sum_stride), _INTEGER)
+                for index in range(_SUM_COUNT)
+            ]
 
-def _generate_configuration(builder: _Builder) -> None:
-    """Palette 1, and then the bytes per row and the rows of each of the 8 tiles."""
-    data = (
-        b"\1".ljust(16, b"\0") + (b"\x40\0" * 8).ljust(32, b"\0") + bytes([_TILE_SIZE] * 8).ljust(16, b"\0")
-    )
-    pointer = cgutils.alloca_once_value(builder.code, cgutils.make_bytearray(data))
-    builder.call_tile_instruction("ldtilecfg", builder.code.bitcast(pointer, ir.IntType(8).as_pointer()))
+        scale_halves = builder.split_registers(scales)
+        for index, total in enumerate(multiply_weights(corrections * _SUM_COUNT, load_weights)):
+            start = offset(offset(sum_start, first_sum, LANE_COUNT), index, _FLOATS.count)
+            value = code.fmul(code.sitofp(total, _FLOATS), scale_halves[index % 2], flags=["contract"])
+            added = code.fadd(value, builder.load(sums, start, _FLOATS), flags=["contract"])
+            builder.store(sums, start, code.select(cgutils.as_bool_bit(code, accumulates), added, value))
 
 
 load_vector = _define_operation(_vector_type, _Builder.load, has_indexes=True)
 """`load_vector(array, start)`"""
 store_vector = _define_operation(numba.void, _Builder.store, has_indexes=True)
 """`store_vector(array, start, vector)`"""
-store_pairs = _define_operation(
-    numba.void,
-    lambda builder, array, start, vector: builder.store(array, start, builder.convert_to_bfloat16(vector)),
-    has_indexes=True,
-)
-"""`store_pairs(array, start, vector)` stores the `LANE_COUNT / 2` pairs of adjacent lanes."""
-pack_pairs = _define_operation(_vector_type, _generate_pack)
-"""`pack_pairs(first, second)` returns the pairs of corresponding lanes."""
+create_vector = _define_operation(_vector_type, _Builder.broadcast)
+"""`create_vector(value)` has `value` in every lane."""
 clip_vector = _define_operation(_vector_type, _generate_clip)
 """`clip_vector(vector, minimum, maximum)`"""
-multiply_pairs = _define_operation(numba.void, _generate_product, has_indexes=True)
-"""`multiply_pairs(sums, sum_start, accumulates, weights, weight_start, inputs, input_start, sum_count,
-input_count, *addresses)`
-
-Vector i of `sums` becomes, or gains, the sum over k of the pair `weights[weight_start + i * input_count + k]`
-times vector k of `inputs`. `sum_count` is a multiple of `SUM_COUNT`. The loop prefetches
-`sum_count * input_count / SUM_COUNT` cache lines from each of `addresses`, which need not be valid.
-"""
-multiply_tiles = _define_operation(numba.void, _generate_tile_product, has_indexes=True)
-"""`multiply_pairs` without `addresses`, for multiples of 32 sums and of 16 inputs. The thread must be between
-`configure_tiles()` and `release_tiles()`, and its process needs the kernel's permission."""
-configure_tiles = _define_operation(numba.void, _generate_configuration)
-release_tiles = _define_operation(numba.void, lambda builder: builder.call_tile_instruction("tilerelease"))
+update_magnitude = _define_operation(_vector_type, _generate_magnitude)
+"""`update_magnitude(largest, vector)` returns the maximum of `largest` and the magnitude of `vector`."""
 approximate_reciprocal = _define_operation(_vector_type, _generate_reciprocal)
-"""`approximate_reciprocal(vector)`, to 14 bits."""
-transpose_matrix = _define_operation(numba.void, _generate_transposition, has_indexes=True)
-"""`transpose_matrix(target, source, row_count, column_count)`, for multiples of 16."""
-prefetch_line = _define_operation(numba.void, _Builder.prefetch_line, has_indexes=True)
-"""`prefetch_line(address)`"""
-get_address = _define_operation(
-    numba.intp,
-    lambda builder, array, index: builder.code.ptrtoint(builder.get_pointer(array, index), index.type),
-    has_indexes=True,
-)
-"""`get_address(array, index)`"""
+"""`approximate_reciprocal(vector)`, to 12 bits or more."""
+pack_quads = _define_operation(_vector_type, _generate_quads)
+"""`pack_quads(first, second, third, fourth)` rounds corresponding lanes, and returns their signed quads."""
+multiply_quads = _define_operation(numba.void, _generate_product, has_indexes=True)
+"""`multiply_quads(sums, sum_start, sum_count, accumulates, weights, weight_start, sum_stride, input_stride,
+inputs, input_start, input_count, scales)`
+
+Vector i of `sums` becomes, or gains, `scales` times the sum over k of the quad `weights[weight_start +
+i * sum_stride + k * input_stride]` times vector k of `inputs`. `sum_count` is a multiple of 8.
+"""
