@@ -25,7 +25,7 @@ from mtfed.updates.encoding import TrainingResult
 from tests.aggregation.directives import replace_directive, replace_state
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch", "endless_cycle")
+pytestmark = pytest.mark.usefixtures("endless_cycle")
 
 SIZE = 32
 HEAD_DEFINITION = replace(DEFINITION, layout=replace(LAYOUT, head_size=SIZE + 1))

@@ -13,8 +13,6 @@ from mtfed.protocol.learning import TaskState
 from mtfed.tasks.statistics import NOISE_RATIO
 from tests.learning.linear_sites import BINARY, REGRESSION
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, path=None):
     """Return the bias and the scale of `outputs`. The first tenth of the subjects is for validation."""

@@ -23,7 +23,7 @@ from mtfed.data.output import write_federation_files
 from mtfed.data.schema import read_features
 from mtfed.protocol.learning import TaskSettings
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch", "single_threaded_scikit_learn")
+pytestmark = pytest.mark.usefixtures("single_threaded_scikit_learn")
 
 TASKS = {
     "mortality": TaskSettings(type="binary"),

@@ -32,8 +32,6 @@ from mtfed.protocol.base import decode
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.rounds import Update
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 RARE_TASK = "pulmonary_embolism"
 
 

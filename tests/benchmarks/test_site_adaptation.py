@@ -9,8 +9,6 @@ import pytest
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.site_adaptation import estimate_attainable_count, measure_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def test_only_a_sites_own_test_subjects_and_tasks_are_scored(small_cohort, tmp_path):
     directory = shutil.copytree(small_cohort, tmp_path / "cohort")

@@ -1,4 +1,3 @@
-import pytest
 from msgspec.structs import replace
 
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
@@ -10,7 +9,6 @@ ROUND_COUNT = 20
 LENDER = "readmission"
 
 
-@pytest.mark.usefixtures("single_threaded_torch")
 async def test_one_process_gives_the_same_model_hashes_as_the_cluster(small_cohort, tmp_path):
     configuration = read_toml(small_cohort / "federation.toml", FederationConfiguration)
     tasks = {

@@ -16,7 +16,6 @@ from tests.learning.linear_sites import (
     define_value,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 LABELS = {"value": define_value(0)}
 
 

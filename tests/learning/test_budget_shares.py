@@ -18,7 +18,6 @@ from tests.learning.linear_sites import (
     split_subjects,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 POLICY = Policy(privacy_budget=PrivacyBudget(epsilon=3))
 LABELS = {
     "death": define_outcome(-2, 0),

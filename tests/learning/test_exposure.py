@@ -4,8 +4,6 @@ import pytest
 
 from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def sum_precisions(federation):
     """Run a cycle, and add up the inverse variances of its rounds' encoder noise."""

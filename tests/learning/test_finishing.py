@@ -20,7 +20,6 @@ from tests.learning.linear_sites import (
     predict_means,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 LABELS = {"days": define_value(0), "noise": lambda values, generator: generator.random(len(values)) < 0.3}
 TASKS = {"days": REGRESSION, "noise": BINARY}
 HOLDOUT = create_rows(3000, LABELS, seed=1000)

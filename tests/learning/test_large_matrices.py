@@ -3,14 +3,10 @@
 import functools
 from statistics import fmean
 
-import pytest
-
 from benchmarks.quality.federation import BenchmarkFederation, Run
 from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.protocol.definition import DEFINITION_VERSION
 from mtfed.simulation.synthetic import synthesize_cohort
-
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 LARGE_MATRICES = WideEncoder.adapted_names
 

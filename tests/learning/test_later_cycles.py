@@ -29,7 +29,6 @@ from tests.learning.linear_sites import (
     split_subjects,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 LABELS = {"value": define_value(0), "rare": define_outcome(-1, 1)}
 TASKS = {"value": REGRESSION, "rare": BINARY}
 HOLDOUT = create_rows(4000, LABELS, seed=1000)

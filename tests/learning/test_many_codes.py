@@ -24,8 +24,6 @@ from tests.learning.linear_sites import (
 )
 from tests.learning.test_weak_tasks import draw_square
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def draw_outcome(values, generator):
     """Its highest skill is 0.21."""

@@ -1,6 +1,5 @@
 """Three of a rare task's seven sites miss a part of a cycle."""
 
-import pytest
 from msgspec.structs import replace
 
 from mtfed.admin import invariants
@@ -15,8 +14,6 @@ from tests.learning.linear_sites import (
     finish_cycle,
     predict_means,
 )
-
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 COMMON_LABELS = {"common": define_outcome(-1, 0)}
 LABELS = COMMON_LABELS | {"rare": define_outcome(-2, 1)}

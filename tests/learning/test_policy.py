@@ -7,8 +7,6 @@ from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from tests.model.training_setup import TASKS, create_site_dataset, define_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.mark.parametrize("initial_tasks", [TASKS, {"level": TASKS["level"]}], ids=["at the start", "added"])
 def test_a_site_trains_no_misscaled_forbidden_or_too_small_task(tmp_path, initial_tasks):

@@ -31,8 +31,6 @@ from tests.model.training_setup import (
     define_federation,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def compute_mean_ratio(federation, task, datasets):
     """Return the mean prediction over the mean label, on the sites' own rows."""
@@ -248,7 +246,7 @@ def compute_small_site_ratios(tmp_path_factory):
     labels, directory = {"death": define_outcome(-2.5, 0)}, tmp_path_factory.mktemp("small-sites")
     datasets = [create_rows(150, labels, seed=seed, rows_per_subject=40) for seed in range(12)]
 
-    @functools.cache  # A test calls it, so that `single_threaded_torch` applies.
+    @functools.cache
     def compute_ratios():
         return [
             compute_mean_ratio(train_under_budget(directory, datasets, seed=seed), "death", datasets)

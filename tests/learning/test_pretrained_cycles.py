@@ -6,8 +6,6 @@ from msgspec.structs import replace
 
 from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value, finish_cycle
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.fixture
 def federation(tmp_path):

@@ -3,14 +3,11 @@
 import dataclasses
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.state import read_state
 from tests.learning.linear_sites import finish_cycle
 from tests.learning.test_stability import TASKS, compute_lowest_r2, create_validating_sites
-
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
 def test_a_task_that_was_removed_while_a_diverged_model_was_replaced_gets_a_new_head(tmp_path):

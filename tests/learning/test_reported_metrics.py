@@ -31,8 +31,6 @@ from tests.learning.linear_sites import (
 )
 from tests.support.validation import create_reports, draw_rows, summarize_reports
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def set_sites(federation, labels):
     for index in range(3):

@@ -3,7 +3,6 @@
 import dataclasses
 
 import numpy as np
-import pytest
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import EXCESS, VALUE_LIMIT
@@ -14,8 +13,6 @@ from mtfed.protocol.definition import FeatureSpec
 from mtfed.simulation.in_process import InProcessFederation, define_federation
 from tests.learning.cohort import VALUE_CHANNELS
 from tests.learning.linear_sites import CODE_COUNT, REGRESSION, compute_skill, create_rows
-
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 MEAN, STD = 1.65, 1.4
 """Those of a standard log-normal variable without its outliers."""

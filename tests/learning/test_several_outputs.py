@@ -27,7 +27,6 @@ from tests.learning.linear_sites import (
     split_subjects,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 TASKS = {
     "death": BINARY,
     "cause": TaskSettings(type="multiclass", classes=("heart", "lung", "other")),

@@ -24,8 +24,6 @@ from tests.learning.linear_sites import (
     finish_cycle,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 LABELS = {f"value-{index}": define_value(index) for index in range(6)}
 TASKS = dict.fromkeys(LABELS, REGRESSION)
 HOLDOUT = create_rows(3000, LABELS, seed=1000)

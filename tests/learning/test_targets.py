@@ -10,8 +10,6 @@ from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.learning.linear_sites import finish_cycle
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.fixture(scope="module")
 def holdout():

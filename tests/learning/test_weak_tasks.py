@@ -25,8 +25,6 @@ from tests.learning.linear_sites import (
     split_subjects,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def draw_weak_value(values, generator):
     """Its highest R² is 0.02."""

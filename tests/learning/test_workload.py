@@ -15,7 +15,6 @@ from tests.learning.linear_sites import (
     define_value,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 TASKS = {"common": REGRESSION, "rare": REGRESSION}
 
 

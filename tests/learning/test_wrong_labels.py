@@ -13,7 +13,6 @@ from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.tasks import create_task_type
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
 """It is the largest of 7, with 27% of the labels."""
 

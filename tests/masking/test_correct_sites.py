@@ -18,8 +18,6 @@ from mtfed.site.privacy_ledger import PrivacyLedger
 from mtfed.tasks.statistics import SUBJECT_BOUND
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def commit_versions(federation, version_count, *, flagged_sites=()):
     """Only a class minimum may refuse a round. All updates commit, with flags only at `flagged_sites`."""

@@ -22,7 +22,6 @@ from mtfed.updates.segments import UpdateCodec
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
 """The largest site."""
 

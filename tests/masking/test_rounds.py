@@ -23,8 +23,6 @@ from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def create_sites(positive_counts):
     """Return a site for each count, with that many training positives of the rare task."""

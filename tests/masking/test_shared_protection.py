@@ -23,7 +23,6 @@ from tests.aggregation.federation import Federation
 from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.faults import corrupt_residues, run_faulty_round
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 COMMON_TASK = {"common": TASKS["common"]}
 BUDGET_POLICY = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=30))
 CONSENTING_POLICY = Policy(allows_reduced_encoder_noise=True)

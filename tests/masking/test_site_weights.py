@@ -19,8 +19,6 @@ from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.test_shared_protection import COMMON_TASK, create_dominated_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def get_weights(manifest):
     return {update.receipt.site_id: update.weight for update in manifest.updates}

@@ -16,8 +16,6 @@ from mtfed.tasks.statistics import create_statistics, flatten_statistics
 from tests.aggregation.directives import replace_directive
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.fixture
 def sites():

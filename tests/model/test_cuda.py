@@ -15,7 +15,6 @@ from tests.model.training_setup import define_federation
 
 pytestmark = [
     pytest.mark.skipif(not torch.cuda.is_available(), reason="PyTorch finds no CUDA device"),
-    pytest.mark.usefixtures("single_threaded_torch"),
 ]
 ROUND_COUNT = 8
 

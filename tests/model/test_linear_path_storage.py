@@ -21,7 +21,6 @@ from tests.learning.linear_sites import (
     define_value,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 ROWS = create_rows(200, {"days": define_value(0)}, seed=0)
 
 

@@ -33,8 +33,6 @@ CHANNEL_MAJOR, EMBEDDINGS, SCALED, RECTIFIED, SEQUENCE = (
 ATTENTION, IRREGULAR = f"{MODULE}:DeclaredAttention", f"{MODULE}:DeclaredIrregular"
 ALL_CODES = "abcdexy"
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 class Federation:
     """A model with a head and a pending change. Each letter of a string of codes is one code."""

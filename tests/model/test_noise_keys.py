@@ -14,8 +14,6 @@ from tests.model.training_setup import (
     define_federation,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.fixture
 def train_round(tmp_path):

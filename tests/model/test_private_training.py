@@ -14,8 +14,6 @@ from mtfed.tasks.statistics import NOISE_SCALE, compute_noise_scale, flatten_sta
 from tests.aggregation.directives import replace_directive
 from tests.model.training_setup import TASKS, create_dataset, define_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 def create_federation(directory, epsilons, *, encoder="small", subject_count=1000, round_count=10):
     """Each of `epsilons` is one site, which has no budget if it is None."""

@@ -21,8 +21,6 @@ from tests.model.training_setup import (
     define_federation,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 
 @pytest.fixture
 def compute_terms(tmp_path):

@@ -18,7 +18,6 @@ from tests.model.training_setup import (
     define_federation,
 )
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 BOUND = 3.0
 
 

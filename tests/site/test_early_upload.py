@@ -25,7 +25,6 @@ from tests.learning.cohort import Cohort
 from tests.masking.test_rounds import create_federation
 
 
-@pytest.mark.usefixtures("single_threaded_torch")
 @pytest.mark.parametrize("is_repaired", [False, True])
 async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got_new_masks(
     tmp_path, is_repaired

@@ -37,7 +37,6 @@ def create_ledger(path, budget=BUDGET):
     return PrivacyLedger(budget, secret_seed=bytes(32), file=LedgerFile(path))
 
 
-@pytest.mark.usefixtures("single_threaded_torch")
 @pytest.mark.parametrize("encoder", ["small", "Plain", "Irregular", "Checkpointed"])
 def test_an_extreme_subject_reaches_but_does_not_exceed_the_bound(tmp_path, encoder):
     definition, model = training_setup.define_federation(tmp_path, encoder)

@@ -19,8 +19,6 @@ from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import create_dataset, define_federation
 
-pytestmark = pytest.mark.usefixtures("single_threaded_torch")
-
 NOISELESS = TrainingSettings(encoder_noise=0)
 """Other rows get other noise, which hides the direction of a single delta."""
 

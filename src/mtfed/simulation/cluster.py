@@ -253,6 +253,7 @@ class LocalCluster:
         stack.push_async_callback(self._replica_launcher.close)
         stack.push_async_callback(self._site_launcher.close)
         await self._replica_launcher.start()
+        await self._site_launcher.start()
         await asyncio.to_thread(
             initialize_cluster, federation_path, self.admin_directory.parent, addresses=addresses
         )
@@ -278,7 +279,6 @@ class LocalCluster:
                 self.network.start_relays(address, replica.paths)
         for replica in self.replicas.values():
             await replica.start()
-        await self._site_launcher.start()
         await self.wait_until_ready()
         followers = [asyncio.create_task(self._follow_rounds(replica)) for replica in self.replicas.values()]
         stack.push_async_callback(cancel_tasks, followers)
