@@ -28,6 +28,7 @@ from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.synthetic import large_cohort, synthesize_cohort
+from mtfed.simulation.synthetic.cohort import SyntheticCohort
 from mtfed.simulation.synthetic.synthesis import create_cohort
 from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
@@ -65,7 +66,7 @@ def _score_versions(history: History, cohort: Cohort, first_version: int) -> lis
 
 
 def _create_test_cohort(history: History, directory: Path) -> Cohort:
-    cohort = create_cohort(history.variant, history.seed, history.site_count, history.subject_count)
+    cohort = _create_cohort(history)
     directory.mkdir()
     cohort.write_description(directory)
     cohort.write_site(directory / SITES_DIRECTORY, 0)
@@ -74,6 +75,13 @@ def _create_test_cohort(history: History, directory: Path) -> Cohort:
 
 
 def _write_target(history: History, cohort_directory: Path, path: Path) -> None:
+    if history.variant == large_cohort.VARIANT_NAME:
+        from benchmarks.large_data.boosting import record_boosting_target  # Imports LightGBM.
+
+        cohort_directory.mkdir()
+        _create_cohort(history).write_description(cohort_directory)
+        record_boosting_target(cohort_directory, path, thread_count=count_usable_cpus())
+        return
     synthesize_cohort(
         cohort_directory,
         site_count=history.site_count,
@@ -81,12 +89,11 @@ def _write_target(history: History, cohort_directory: Path, path: Path) -> None:
         variant=history.variant,
         subject_count=history.subject_count,
     )
-    if history.variant == large_cohort.VARIANT_NAME:
-        from benchmarks.large_data.boosting import record_boosting_target  # Imports LightGBM.
+    record_target(cohort_directory, DataVariation(), path, includes_linear=False)
 
-        record_boosting_target(cohort_directory, path, thread_count=count_usable_cpus())
-    else:
-        record_target(cohort_directory, DataVariation(), path, includes_linear=False)
+
+def _create_cohort(history: History) -> SyntheticCohort | large_cohort.LargeCohort:
+    return create_cohort(history.variant, history.seed, history.site_count, history.subject_count)
 
 
 def find_target_version(curve: Sequence[Evaluation], target: Target) -> int | None:
