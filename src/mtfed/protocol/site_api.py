@@ -32,6 +32,8 @@ SLOWEST_BYTES_PER_SECOND = 12_500
 """A transfer times out below this rate even if its replica answers, because its connection is dead."""
 MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
+MAXIMUM_ATTACHED_STEP_SIZE = 256 * 1024
+"""It takes about 2 s at 1 Mbps. A larger step needs a download that can be resumed."""
 HEARTBEAT_SECONDS = 3.0
 """A replica holds a heartbeat for this long, and the site then sends the next one."""
 FIRST_HEARTBEAT_SECONDS = 1.0
@@ -256,10 +258,19 @@ class PollRequest(Struct, frozen=True, kw_only=True):
     uplink_kilobits_per_second: PositiveCount | None = None
     requested_round: Count = 0
     """An idle federation opens this round, because the site has started, returned or loaded new files."""
+    accepts_artifacts: bool = False
+    """Whether the response may have `PollResponse.artifacts`."""
 
 
 PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)
 """Asks for the latest version, and for no assignment."""
+
+
+class VersionArtifacts(Struct, frozen=True, kw_only=True):
+    """What a site would otherwise download for one version. It verifies them against the signed record."""
+
+    step: bytes
+    header: bytes
 
 
 class PollResponse(Struct, frozen=True, kw_only=True):
@@ -291,6 +302,8 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     tasks_hash: Digest | None = None
     """The hash of the tasks' settings. If it changes, the site fetches the federation again."""
     budget_spending: BudgetSpending | None = None
+    artifacts: VersionArtifacts | None = None
+    """Those of `latest`, at continuous pace, if the caller has the version before it."""
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
@@ -374,7 +387,10 @@ class Phase(enum.StrEnum):
 
 
 class HeartbeatRequest(Struct, frozen=True, kw_only=True):
-    """Sent while the site is not polling. It returns after `HEARTBEAT_SECONDS`, or when a round closes."""
+    """Sent while the site is not polling. It returns after `HEARTBEAT_SECONDS`.
+
+    It returns earlier when a round closes without the caller's update.
+    """
 
     phase: Phase
     closed_round: Count

@@ -6,13 +6,17 @@ async with connect_site(state) as client:
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import random
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, T, encode, hash_bytes
@@ -46,6 +50,7 @@ from mtfed.site.egress_log import EgressLog
 from mtfed.site.hedging import RequestHedger
 from mtfed.site.link import LinkEstimator
 from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read_recomputable_file
+from mtfed.storage.files import translate_write_errors
 
 _BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
@@ -94,6 +99,9 @@ class SiteClient(Failover):
         self._hedger = RequestHedger()
         self._is_idle: asyncio.Event | None = None
         self._expected_round_time = self._start_time = self._release_time = time.monotonic()
+        self._assignment_times = deque[float](maxlen=3)
+        self.attached_artifacts: dict[Digest, bytes] = {}
+        """Those of the last poll that had any, by their actual hash."""
 
     def create_background_client(self, is_idle: asyncio.Event | None = None) -> "SiteClient":
         """Return a client that starts at this one's replica, and whose failures do not move this one.
@@ -140,18 +148,21 @@ class SiteClient(Failover):
         request: RequestT,
         *,
         wait_seconds: float = 0.0,
+        retried_request: RequestT | None = None,
         check_permission: Callable[[], None] = lambda: None,
     ) -> ResponseT:
         """Send `request`, and follow any rotation of the credentials that the response announces.
 
-        `check_permission` is called before each attempt, and ends the call by raising.
+        `check_permission` is called before each attempt, and ends the call by raising. `retried_request`
+        replaces `request` after the first attempt.
         """
+        first_requests = iter([request])
 
         async def send_request(url: str) -> ResponseT:
             return await self.call_url(
                 url,
                 endpoint,
-                request,
+                next(first_requests, retried_request or request),
                 expected_seconds=wait_seconds,
                 timeout_seconds=self.timeout_seconds + wait_seconds,
                 check_permission=check_permission,
@@ -177,8 +188,8 @@ class SiteClient(Failover):
     async def poll_coordinator(self, *, handled_round: int, requested_round: int = 0) -> PollResponse:
         """Wait for a version or an assignment.
 
-        A silent replica is noticed only after the wait, which is therefore short during a round and ends
-        when the next one is due. It grows while no round comes, which bounds the load of idle sites.
+        A silent replica is noticed only after the wait, which therefore ends soon after the next round is
+        due. It grows while no round comes, which bounds the load of idle sites.
         """
         if (key_offer := self.create_key_offer()) and self.link.kilobits_per_second is None:
             await self._measure_uplink()
@@ -196,15 +207,33 @@ class SiteClient(Failover):
             key_offer=key_offer,
             uplink_kilobits_per_second=self.link.kilobits_per_second,
         )
-        response = await self.call_endpoint(site_api.POLL, request, wait_seconds=wait_seconds)
+        # Unlike a download, a response with artifacts is neither resumed nor paced.
+        accepts_artifacts = not (self._hedger.is_active or self.egress.network.maximum_kilobits_per_second)
+        response = await self.call_endpoint(
+            site_api.POLL,
+            replace(request, accepts_artifacts=accepts_artifacts),
+            wait_seconds=wait_seconds,
+            retried_request=request,
+        )
+        if artifacts := response.artifacts:
+            self.attached_artifacts = {hash_bytes(data): data for data in (artifacts.step, artifacts.header)}
         requested_seconds = min(response.minimum_timeout_seconds, _MAXIMUM_TIMEOUT_SECONDS)
         self.minimum_timeout_seconds = max(requested_seconds, _BASE_TIMEOUT_SECONDS)
         self.timeout_seconds = max(self.timeout_seconds, self.minimum_timeout_seconds)
         if terms := response.assignment.masking if response.assignment else response.masking:
             self.on_masking_terms(terms)
-        if response.expected_idle_seconds is not None:
-            self._expected_round_time = time.monotonic() + response.expected_idle_seconds
+        self._predict_next_round(response)
         return response
+
+    def _predict_next_round(self, response: PollResponse) -> None:
+        """At continuous pace, a round is expected to last as long as the shorter of the last two."""
+        now = time.monotonic()
+        if response.assignment and response.assignment.target_seconds:
+            self._assignment_times.append(now)
+            periods = (end - start for start, end in itertools.pairwise(self._assignment_times))
+            self._expected_round_time = now + min(periods, default=0.0)
+        elif response.expected_idle_seconds is not None:
+            self._expected_round_time = now + response.expected_idle_seconds
 
     async def _measure_uplink(self) -> None:
         """Key holders are chosen by their links, also for the first round."""
@@ -245,6 +274,10 @@ class SiteClient(Failover):
         self, version: int, artifact: Artifact, path: Path, *, digest: Digest, size: int
     ) -> None:
         """Resume the download into `path` and verify it. Corrupt bytes are fetched from another replica."""
+        if (data := self._parent.attached_artifacts.get(digest)) is not None:
+            with translate_write_errors(path):
+                path.write_bytes(data)
+            return
         first_byte_time = math.inf
 
         async def limit_bandwidth(chunk_size: int) -> None:

@@ -17,7 +17,7 @@ from mtfed.storage.files import synchronize_path, translate_write_errors
 
 FILE_NAME = "egress.jsonl"
 _FILE_COUNT = 8
-_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition", "envelopes", "header", "proof")
+_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition", "envelopes", "header", "proof", "artifacts")
 _logger = logging.getLogger(__name__)
 
 
@@ -107,7 +107,7 @@ def summarize_message(message: Struct) -> dict[str, Any]:
     """Return the fields of `message`, with bulk and secret values replaced by their digest and size."""
     fields = msgspec.structs.asdict(message)
     for name in _SUMMARIZED_FIELDS:
-        if name in fields:
+        if fields.get(name) is not None:
             data = fields[name] if isinstance(fields[name], bytes) else encode(fields[name])
             fields[name] = {"digest": hash_bytes(data), "size": len(data)}
     return fields

@@ -23,6 +23,10 @@ class RequestHedger:
         self._active_until = -math.inf
         self._download_latency_seconds = 0.0
 
+    @property
+    def is_active(self) -> bool:
+        return time.monotonic() < self._active_until
+
     def record_download_latency(self, seconds: float) -> None:
         """Record the time until a response began. A gateway that buffers it needs the whole transfer's."""
         self._download_latency_seconds = max(seconds, _LATENCY_DECAY * self._download_latency_seconds)
@@ -34,7 +38,7 @@ class RequestHedger:
         self, send_copy: Callable[[], Coroutine[None, None, T]], *, expected_seconds: float
     ) -> T:
         """Return the first response to the idempotent `send_copy`. It is unavailable if all copies are."""
-        if time.monotonic() >= self._active_until:
+        if not self.is_active:
             return await send_copy()
         copies: list[asyncio.Task[T]] = []
         try:
@@ -60,7 +64,7 @@ class RequestHedger:
 
     async def resume_download(self, download: Callable[[float], Awaitable[T]], timeout_seconds: float) -> T:
         """Await `download(timeout_seconds)`. Copies would write one file, so early ones time out instead."""
-        for _ in range(_MAXIMUM_COPY_COUNT - 1 if time.monotonic() < self._active_until else 0):
+        for _ in range(_MAXIMUM_COPY_COUNT - 1 if self.is_active else 0):
             with contextlib.suppress(UnavailableError):
                 # The next segment can be twice as large.
                 return await download(_MARGIN_SECONDS + 2 * self._download_latency_seconds)

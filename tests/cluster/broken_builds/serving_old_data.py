@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from mtfed.coordinator.api.polling import Polling
-from mtfed.coordinator.api.site_routes import SiteRoutes
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
@@ -14,6 +13,9 @@ def prepare_fork():
     async def answer_poll(original, polling, site, request):
         response = await original(polling, site, request)
         known = site.caller.known_version
+        if artifacts := response.artifacts:
+            step = corrupt_step(response.latest.version, artifacts.step)
+            response = replace(response, artifacts=replace(artifacts, step=step))
         if known and known.version == 2 and "latest" in pending_errors:
             pending_errors.remove("latest")
             return replace(response, latest=await polling._history.get_version(1), assignment=None)
@@ -21,12 +23,10 @@ def prepare_fork():
 
     older_steps = []
 
-    @wrap_attribute(SiteRoutes, "handle_request")
-    async def handle_request(original, routes, request, connection):
-        data = await original(routes, request, connection)
-        if request.path.endswith("/1/step"):
+    def corrupt_step(version, data):
+        if version == 1:
             older_steps.append(data)
-        elif request.path.endswith("/2/step") and "step" in pending_errors:
+        elif version == 2 and "step" in pending_errors:
             pending_errors.remove("step")
             data = data[:-1000] + older_steps[0][-1000:]
         return data

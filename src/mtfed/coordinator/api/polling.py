@@ -1,8 +1,9 @@
 """The requests that a replica holds open: polls for a version or an assignment, and heartbeats."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -13,19 +14,27 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol.base import encode
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
     HEARTBEAT_SECONDS,
+    MAXIMUM_ATTACHED_STEP_SIZE,
     PASSIVE_POLL,
     HeartbeatRequest,
     HeartbeatResponse,
     Phase,
     PollRequest,
     PollResponse,
+    VersionArtifacts,
 )
-from mtfed.storage.records import ROUND_KEY, RoundState
+from mtfed.storage.records import ROUND_KEY, RoundState, get_manifest_key, get_step_key
 from mtfed.updates.assignments import create_assignment
+
+_OPENING_WAIT_SECONDS = 0.5
+"""How long after a commit a poll waits for the next round, so that one response has the step and the plan."""
 
 
 @dataclass
@@ -37,6 +46,7 @@ class Polling:
     _admission: AdmissionQueue
     _check_access: Callable[[str], None]
     """Takes a site's ID, and raises if the site is revoked or this replica cannot serve it."""
+    _read_latest_step: Callable[[BlobKey], Awaitable[bytes]]
     _waking_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
@@ -45,10 +55,14 @@ class Polling:
         self._monitor.record_request(
             site, Phase.IDLE, poll=request, uplink_kilobits_per_second=request.uplink_kilobits_per_second
         )
+        transfer_size = 0
         try:
-            return await self._wait_for_change(site, request)
+            response = await self._wait_for_change(site, request)
+            if artifacts := response.artifacts:
+                transfer_size = len(artifacts.step) + len(artifacts.header)
+            return response
         finally:
-            self._monitor.record_poll_end(site)
+            self._monitor.record_poll_end(site, transfer_size=transfer_size)
 
     async def _end_idling(self) -> None:
         """Concurrent polls share one write. If that fails, the site's next poll repeats it."""
@@ -70,7 +84,8 @@ class Polling:
         )
         deadline = time.monotonic() + HEARTBEAT_SECONDS
         self._monitor.record_heartbeat_end(site, deadline)
-        while get_closed_round() <= request.closed_round:
+        has_delivered = self._monitor.table.has_delivered
+        while get_closed_round() <= request.closed_round or has_delivered(site.caller, get_closed_round()):
             if not await self._view.round_changed.wait(deadline - time.monotonic()):
                 break
         else:
@@ -85,9 +100,11 @@ class Polling:
             if view.round.is_idle and request.requested_round > view.round.round_number:
                 await self._end_idling()
             record = view.round
-            if site.lacks_version(record.latest.version) or await self._find_plan(
-                site, request.handled_round
-            ):
+            if site.lacks_version(record.latest.version):
+                if self._can_attach_artifacts(site, request, record.latest):
+                    await self._wait_for_opening()
+                break
+            if await self._find_plan(site, request.handled_round):
                 break
             remaining_seconds = arrival_time + request.wait_seconds - time.monotonic()
             if record is view.round and not await view.round_changed.wait(remaining_seconds):
@@ -96,6 +113,9 @@ class Polling:
         # Any read since the arrival makes the response linearizable, so waiting polls share one.
         await view.synchronize_revision(since=arrival_time)
         await self._admission.wait_for_turn()  # One change of the round ends all polls.
+        latest = view.round.latest
+        can_attach = self._can_attach_artifacts(site, request, latest)
+        artifacts = await self._find_artifacts(latest) if can_attach else None
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         masking = await self._find_held_terms(site)
@@ -120,7 +140,35 @@ class Polling:
             trust_generation=view.trust.generation,
             expected_idle_seconds=self._get_expected_idle_seconds(),
             catch_up_seconds=federation.deadline_seconds if federation.pace == "fixed" else 0.0,
+            artifacts=artifacts if latest.version == view.round.latest.version else None,
         )
+
+    def _can_attach_artifacts(
+        self, site: AuthenticatedSite, request: PollRequest, latest: VersionRecord
+    ) -> bool:
+        known = site.caller.known_version
+        return (
+            request.accepts_artifacts
+            and self._view.settings.settings.pace == "continuous"
+            and known is not None
+            and known.version == latest.version - 1
+            and bool(latest.header_hash)
+            and latest.step_size <= MAXIMUM_ATTACHED_STEP_SIZE
+        )
+
+    async def _wait_for_opening(self) -> None:
+        view = self._view
+        if view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0:
+            await view.round_changed.wait(view.round_changed_at + _OPENING_WAIT_SECONDS - time.monotonic())
+
+    async def _find_artifacts(self, latest: VersionRecord) -> VersionArtifacts | None:
+        """Return None if a blob is unavailable. The site then meets that error in its download."""
+        with contextlib.suppress(UnavailableError):
+            tree = await self._history.get_manifest_tree(get_manifest_key(latest))
+            return VersionArtifacts(
+                step=await self._read_latest_step(get_step_key(latest)), header=tree.header
+            )
+        return None
 
     async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:
         """Return the terms of the unfinished round, if the site is one of its key holders, to be sent."""

@@ -64,7 +64,13 @@ class SiteRoutes:
         self._read_latest_step = alru_cache(maxsize=2)(self._replicator.read_required_blob)
         """Every site asks for it at once, while the disk is busiest."""
         self._polling = Polling(
-            self._view, self._history, self._monitor, self._peers, self._admission, self._check_access
+            self._view,
+            self._history,
+            self._monitor,
+            self._peers,
+            self._admission,
+            self._check_access,
+            self._read_latest_step,
         )
         self._routes: dict[str, _Route] = dict(
             [

@@ -1,10 +1,10 @@
 """Which sites a masked round names as key holders. Pure; journal/key-holder-regions.md has the reasons."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
-from mtfed.coordinator.rounds.presence import OVERDUE_SECONDS
+from mtfed.coordinator.rounds.presence import is_responsive
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, KeyHolder, KeyHolders
@@ -46,22 +46,22 @@ def select_key_holders(
     region_sizes = Counter(regions.values())
     task_sizes = Counter(task for tasks in site_tasks.values() for task in tasks)
     rarest_tasks = {task for task, size in task_sizes.items() if size == min(task_sizes.values())}
-    candidates = [
-        process
-        for process in table.list_processes(site_keys)
-        if (process.offer_round >= context.round_number - 1 or process.key_offer in named_offers)
-        and is_running(process, context)
-    ]
+    health_groups = defaultdict[tuple[bool, int, bool], list[ProcessRecord]](list)
+    for process in table.list_processes(site_keys):
+        if process.key_offer is None:
+            continue
+        has_offer = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
+        if has_offer and is_running(process, context):
+            is_behind = process.phase in (Phase.CATCHING_UP, Phase.STALLED)
+            refusal_count = refusal_counts.get(process.site_id, 0)
+            health_groups[not is_responsive(process, context), refusal_count, is_behind].append(process)
     holders: list[KeyHolder] = []
 
     def rank_process(process: ProcessRecord) -> tuple[float, ...]:
+        """The rank depends on the `holders` so far."""
         index, region = site_indexes[process.site_id], regions.get(process.site_id)
         shares_region = region is not None and any(regions.get(item.site_id) == region for item in holders)
         return (
-            context.now >= min(process.expires_at, process.due_at + OVERDUE_SECONDS)
-            or process.is_disconnected,
-            refusal_counts.get(process.site_id, 0),
-            process.phase in (Phase.CATCHING_UP, Phase.STALLED),
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
             -min(round(process.peak_kilobits_per_second) or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
@@ -75,21 +75,20 @@ def select_key_holders(
             process.first_seen_at,
         )
 
-    while len(holders) < KEY_HOLDER_COUNT:
-        for process in sorted(candidates, key=rank_process):
+    for _, candidates in sorted(health_groups.items()):
+        while candidates:
+            candidates.remove(process := min(candidates, key=rank_process))
             holder = _create_key_holder(federation_id, site_keys[process.site_id], process)
             if holder is not None and all(map(holder.is_distinct, holders)):
                 holders.append(holder)
-                break
-        else:
-            return None
-    return holders[0], holders[1], holders[2]
+            if len(holders) == KEY_HOLDER_COUNT:
+                return holders[0], holders[1], holders[2]
+    return None
 
 
 def _create_key_holder(federation_id: str, site_key: bytes, process: ProcessRecord) -> KeyHolder | None:
-    """Return None unless `process` has offered a valid key."""
-    if process.key_offer is None:
-        return None
+    """Return None unless the key that `process` has offered is valid."""
+    assert process.key_offer is not None
     holder = KeyHolder(
         site_id=process.site_id, instance_id=process.instance_id, site_key=site_key, offer=process.key_offer
     )

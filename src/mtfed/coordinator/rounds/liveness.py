@@ -201,8 +201,7 @@ class LivenessTable:
         decay = 0.5 ** (max(now - previous.seen_at, 0) / _PEAK_RATE_HALF_LIFE_SECONDS)
         transfer_ends_at = previous.transfer_ends_at
         if transfer_size or phase is not previous.phase:
-            transfer_seconds = transfer_size / (125 * (rate or _ASSUMED_KILOBITS_PER_SECOND))
-            transfer_ends_at = now + min(transfer_seconds, _MAXIMUM_TRANSFER_SECONDS)
+            transfer_ends_at = now + _estimate_transfer_seconds(transfer_size, rate)
         self._change_process(
             previous,
             seen_at=now,
@@ -235,6 +234,14 @@ class LivenessTable:
             if changed.expires_at < previous.expires_at:
                 self._change_process(changed, sequence=next(self._sequences))
 
+    def start_response(self, site_id: str, instance_id: int, now: float, *, size: int) -> None:
+        """Record that the response to a poll has `size` bytes. The first heartbeat follows their transfer."""
+        if previous := self._find_observed_process(site_id, instance_id):
+            ends_at = now + _estimate_transfer_seconds(size, previous.uplink_kilobits_per_second)
+            self._change_process(
+                previous, timeout_started_at=ends_at, transfer_ends_at=ends_at, sequence=next(self._sequences)
+            )
+
     def end_transfer(self, site_id: str, instance_id: int, now: float) -> None:
         """Record that the connection of the last transfer has closed."""
         previous = self._find_observed_process(site_id, instance_id)
@@ -248,6 +255,11 @@ class LivenessTable:
     def record_delivery(self, caller: Caller, round_number: int) -> None:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
             self._change_process(previous, delivered_round=round_number)
+
+    def has_delivered(self, caller: Caller, round_number: int) -> bool:
+        return (
+            process := self._find_instance(caller)
+        ) is not None and process.delivered_round >= round_number
 
     def record_envelope_progress(self, caller: Caller, round_number: int, batch_count: int) -> None:
         progress = (round_number, batch_count)
@@ -385,6 +397,11 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
         and process.expires_at > context.outage_started_at
     )
     return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
+
+
+def _estimate_transfer_seconds(size: int, kilobits_per_second: int | None) -> float:
+    seconds = size / (125 * (kilobits_per_second or _ASSUMED_KILOBITS_PER_SECOND))
+    return min(seconds, _MAXIMUM_TRANSFER_SECONDS)
 
 
 def _has_stayed_online(process: ProcessRecord, context: RoundContext) -> bool:

@@ -15,11 +15,11 @@ from mtfed.protocol.site_api import Phase
 
 READINESS_TOLERANCE_SECONDS = 3.0
 """A process that is ready this long after the start of a round delays it by at most as much."""
-OVERDUE_SECONDS = 1.75
-"""It covers a new connection over a long distance, and the report to the leader."""
 REPEATED_MISS_COUNT = 2
 """The status names a site that has this many misses since its last update."""
 
+_OVERDUE_SECONDS = 1.75
+"""It covers a new connection over a long distance, and the report to the leader."""
 _RECONNECTION_SECONDS = 1.0
 """The same after a closed connection, which a working site notices at once."""
 _FAILOVER_SECONDS = 8.0
@@ -45,6 +45,12 @@ def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: fl
     return is_ready and process.phase is not Phase.CATCHING_UP
 
 
+def is_responsive(process: ProcessRecord, context: RoundContext) -> bool:
+    """Whether `process` is connected, and its next request is not overdue."""
+    is_on_time = context.now < min(process.expires_at, process.due_at + _OVERDUE_SECONDS)
+    return is_on_time and not process.is_disconnected
+
+
 def is_lost(process: ProcessRecord, context: RoundContext) -> bool:
     """Whether `process` would have made its next request by now, even by way of another replica."""
     return (
@@ -56,7 +62,7 @@ def is_lost(process: ProcessRecord, context: RoundContext) -> bool:
 
 def is_overdue(process: ProcessRecord, context: RoundContext, *, transfer_seconds: float) -> bool:
     """Whether its next request is late although every replica responds. A transfer can hold that back."""
-    due_at, tolerated_seconds = process.due_at + transfer_seconds, OVERDUE_SECONDS
+    due_at, tolerated_seconds = process.due_at + transfer_seconds, _OVERDUE_SECONDS
     if process.is_disconnected:
         due_at = process.timeout_started_at
         if process.phase is not Phase.IDLE:  # Otherwise its first heartbeat may not be due yet.

@@ -317,7 +317,7 @@ class RoundMachine:
     def _is_answering(self, holder: KeyHolder, context: RoundContext) -> bool:
         """Whether the process that has the key is connected and shows no sign of a fault."""
         return any(
-            context.now < min(process.expires_at, process.due_at + presence.OVERDUE_SECONDS)
-            and not (process.is_disconnected or process.failure_reason or process.phase is Phase.STALLED)
+            presence.is_responsive(process, context)
+            and not (process.failure_reason or process.phase is Phase.STALLED)
             for process in self._iterate_holder_processes(holder)
         )

@@ -267,11 +267,13 @@ class SiteMonitor:
         if not self.table.has_process(site.caller):
             self.record_request(site, Phase.CONNECTING)
 
-    def record_poll_end(self, site: AuthenticatedSite) -> None:
+    def record_poll_end(self, site: AuthenticatedSite, *, transfer_size: int) -> None:
         """The site may have abandoned this poll for another request, whose timeout then stands."""
         key = (site.site_id, site.caller.instance_id)
         if self._connections.get(key) is site.connection:
             self.table.start_timeout(*key, time.monotonic(), is_disconnected=False)
+            if transfer_size:
+                self.table.start_response(*key, time.monotonic(), size=transfer_size)
 
     def record_heartbeat_end(self, site: AuthenticatedSite, ends_at: float) -> None:
         self.table.set_heartbeat_end(site.site_id, site.caller.instance_id, ends_at)

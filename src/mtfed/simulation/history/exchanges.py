@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import h11
+from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, decode, encode, hash_bytes
@@ -172,6 +173,10 @@ def describe_response(request: Request, message: Message) -> Response:
 
 def _describe_body(body: Struct) -> dict[str, Any]:
     match body:
+        case site_api.PollResponse(artifacts=artifacts) if artifacts is not None:
+            digest = hash_bytes(artifacts.step)
+            step = Download(version=body.latest.version, artifact="step", offset=0, digest=digest)
+            return _describe_body(replace(body, artifacts=None)) | {"download": step}
         case site_api.PollResponse(assignment=None):
             return {"latest": body.latest}
         case site_api.PollResponse(assignment=assignment) if assignment is not None:
