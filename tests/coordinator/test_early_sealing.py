@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.coordinator.rounds.pace import PaceHistory
 from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.rounds import Member
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, Caller, Phase
@@ -26,7 +27,7 @@ class Federation:
         plan = create_plan(site_tasks, encoder_quorum=site_count // 2, head_quorum=5, pace=pace)
         self.plan = replace(plan, settings=replace(plan.settings, round_seconds=600))
         self.plan = replace(self.plan, target_seconds=400 / site_count if pace == "continuous" else None)
-        self.table, self.slow_round_counts = LivenessTable(1), Counter()
+        self.table, self.history = LivenessTable(1), PaceHistory()
         self.rates = {site: 1000 if int(site) >= first_slow_link else 100_000 for site in site_tasks}
         self.callers = {site: Caller(site_id=site, known_version=None, instance_id=1) for site in site_tasks}
 
@@ -36,7 +37,7 @@ class Federation:
         """Return the round's length and its missing sites. A site needs 1 s, unless it is in `seconds`."""
         self.plan = plan = replace(self.plan, round_number=self.plan.round_number + 1)
         opened_at, receipts = ROUND_INTERVAL * plan.round_number, {}
-        machine = create_machine(plan, self.table, self.slow_round_counts)
+        machine = create_machine(plan, self.table, self.history)
         working = {site_id: (seconds or {}).get(site_id, 1) for site_id in plan.members}
         for tick in range(-1, ROUND_INTERVAL * TICKS_PER_SECOND):
             age = tick / TICKS_PER_SECOND
@@ -50,7 +51,8 @@ class Federation:
                 if tick == crash_tick and site_id in (*silent, *crashed):
                     del working[site_id]
                 elif age >= duration:
-                    receipts |= create_receipts(plan, [site_id])
+                    receipt = create_receipts(plan, [site_id])[site_id]
+                    receipts[site_id] = replace(receipt, uplink_kilobits_per_second=self.rates[site_id])
                     self.table.record_delivery(self.callers[site_id], plan.round_number)
                     del working[site_id]
             machine.record_receipts(receipts, context)
@@ -95,13 +97,13 @@ def test_at_the_fixed_pace_a_silent_site_is_awaited_until_its_timeout():
 def test_silent_sites_are_awaited_for_a_failover_if_a_head_needs_them_or_a_replica_is_late():
     assert start_federation().run_round(silent=set("012"))[0] == 9
     assert start_federation().run_round(silent={"50"}, disturbed_until=math.inf)[0] == 9
-    assert start_federation().run_round(silent={"50"}, disturbed_until=4)[0] == 5.8
+    assert start_federation(99).run_round(silent={"50"}, disturbed_until=4)[0] == 5.8
 
 
 def test_a_site_that_is_always_slow_delays_two_rounds_and_counts_as_missing_repeatedly():
     federation = start_federation(10)
     rounds = [federation.run_round({"9": 20}) for _ in range(3)]
-    assert rounds == [(20, set()), (20, set()), (2.1, {"9"})]
+    assert rounds == [(20, set()), (20, set()), (2.5, {"9"})]
     assert federation.table.get_backoff("9").miss_count == 2
     assert federation.run_round() == (1, set())
     assert federation.run_round({"9": 20}) == (20, set())
@@ -118,7 +120,7 @@ def test_an_evaluation_waits_for_a_slow_site_and_does_not_count_against_it():
 
 
 def test_a_large_federation_does_not_wait_for_a_site_that_restarts_as_the_round_opens():
-    federation = start_federation(first_slow_link=40)
+    federation = start_federation(99, first_slow_link=40)
     seconds = dict.fromkeys(federation.plan.members, 4)
     assert federation.run_round(seconds | {"50": 7}) == (7, set())
     federation.callers["50"] = replace(federation.callers["50"], instance_id=2)
@@ -144,6 +146,59 @@ def test_healthy_sites_on_slow_links_are_in_99_percent_of_their_rounds(first_slo
         }
         missing_count += len(federation.run_round(seconds)[1])
     assert missing_count <= 0.01 * 20 * (100 - first_slow_link)
+
+
+def start_heavy_tailed_federation(generator):
+    """Return 240 sites of which 60% have 1 Mbps, and each one's usual seconds. Machines differ twofold."""
+    federation = Federation(240, first_slow_link=96)
+    counts = {site_id: round(250 * generator.lognormvariate(0, 1.1)) + 20 for site_id in federation.rates}
+    members = {
+        site_id: replace(member, label_counts=dict.fromkeys(member.label_counts, counts[site_id]))
+        for site_id, member in federation.plan.members.items()
+    }
+    federation.plan = replace(federation.plan, members=members, target_seconds=3.4)
+    assert federation.run_round() == (1, set())
+    return federation, {
+        site_id: generator.uniform(1, 2) * min(0.4 + counts[site_id] / 1000, 1.5) + 1600 / rate
+        for site_id, rate in federation.rates.items()
+    }
+
+
+@pytest.mark.parametrize("fault", ["silent", "slow"])
+def test_another_failing_site_in_each_round_of_240_sites_costs_half_a_second(fault):
+    federation, seconds = start_heavy_tailed_federation(generator := random.Random(0))
+    usual_seconds, missing_sites = federation.run_round(seconds)
+    assert not missing_sites
+    for site_id in generator.sample(list(seconds)[7:], 5):
+        if fault == "silent":
+            length, missing_sites = federation.run_round(
+                seconds | {site_id: 3}, silent={site_id}, crash_tick=15
+            )
+        else:
+            length, missing_sites = federation.run_round(seconds | {site_id: 20 * seconds[site_id]})
+        assert missing_sites == {site_id} and length <= usual_seconds + 0.61
+
+
+def test_a_site_that_is_always_the_last_is_left_out_of_one_round_in_100():
+    federation = start_federation()
+    seconds = dict.fromkeys(federation.plan.members, 4) | {"50": 7}
+    missed_rounds = [index for index in range(102) if federation.run_round(seconds)[1]]
+    assert missed_rounds == [0, 100]
+
+
+def test_a_round_leaves_out_no_more_than_one_straggler_per_100_members():
+    seconds = dict.fromkeys(map(str, range(200)), 4)
+    assert start_federation(200).run_round(seconds | {"50": 7, "51": 7}) == (4.5, {"50", "51"})
+    assert start_federation(200).run_round(seconds | {"50": 7, "51": 7, "52": 7}) == (7, set())
+
+
+def test_uneven_sites_are_in_99_percent_of_their_rounds_and_the_largest_in_all_but_one():
+    federation, seconds = start_heavy_tailed_federation(generator := random.Random(1))
+    miss_counts = Counter()
+    for _ in range(20):
+        varied = {site_id: value * generator.lognormvariate(0, 0.1) for site_id, value in seconds.items()}
+        miss_counts.update(federation.run_round(varied)[1])
+    assert miss_counts.total() <= 0.01 * 20 * 144 and max(miss_counts.values(), default=0) <= 1
 
 
 def test_a_decision_examines_one_site_while_receipts_arrive():

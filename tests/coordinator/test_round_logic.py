@@ -1,13 +1,13 @@
 """The decisions of a round, without a clock or a network."""
 
 import math
-from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.coordinator.rounds.pace import PaceHistory
 from mtfed.coordinator.rounds.round_logic import RoundMachine
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, Receipt, RoundPlan, UpdateSummary
@@ -38,13 +38,13 @@ def create_plan(site_tasks, *, encoder_quorum=3, head_quorum=2, pace="fixed"):
     )
 
 
-def create_machine(plan, table, slow_round_counts=None):
+def create_machine(plan, table, history=None):
     return RoundMachine(
         plan,
         table,
         is_revoked=lambda _: False,
         minimum_extension_seconds=30,
-        slow_round_counts=Counter() if slow_round_counts is None else slow_round_counts,
+        history=history or PaceHistory(),
     )
 
 

@@ -17,25 +17,15 @@ from mtfed.coordinator.cluster.schedule import get_seconds_remaining
 from mtfed.coordinator.rounds import presence
 from mtfed.coordinator.rounds.key_holders import compute_answer_timeout, needs_answers
 from mtfed.coordinator.rounds.liveness import Backoff, LivenessTable, ProcessRecord, RoundContext, is_running
+from mtfed.coordinator.rounds.pace import PaceHistory, RoundPace
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyHolder
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import Phase
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
-_REFERENCE_FRACTION = 0.8
-"""The time in which this fraction of the running members delivers is the round's reference time."""
-_SLOW_FACTOR = 1.5
-_SLOW_MARGIN_SECONDS = 0.5
-"""A site is slow beyond that multiple of the reference time, this margin and its transfers."""
-_TOLERATED_SLOW_ROUND_COUNT = 2
-"""A site that was slow in fewer of its last rounds is awaited until the round's target time at least."""
 _RARE_SITE_COUNT = 10
 _RARE_SITE_FRACTION = 0.25
 """A rare task has at most this many sites, and at most this fraction of the members."""
-_TRANSFER_FACTOR = 2.0
-"""A step and an update, with a margin, take this multiple of the time of an update."""
-_SLOWEST_KILOBITS_PER_SECOND = 500
-"""A slower link gets only the time of this one."""
 _SCAN_INTERVAL_SECONDS = 1.0
 
 
@@ -65,7 +55,7 @@ class Finish(enum.Enum):
 class RoundMachine:
     """A decision takes constant time while receipts arrive, because one awaited site suffices to wait.
 
-    `slow_round_counts` is passed from each round's machine to the next, which changes it.
+    `history` is passed from each round's machine to the next, which changes it.
     """
 
     def __init__(
@@ -75,42 +65,40 @@ class RoundMachine:
         *,
         is_revoked: Callable[[str], bool],
         minimum_extension_seconds: float,
-        slow_round_counts: Counter[str],
+        history: PaceHistory,
     ) -> None:
         self.plan = plan
         self._table = table
         self._is_revoked = is_revoked
         self._minimum_extension_seconds = minimum_extension_seconds
-        self._slow_round_counts = slow_round_counts
+        self._history, self._pace = history, RoundPace(plan, history)
         self._is_continuous = plan.settings.pace == "continuous"
         self._delivered_sites: set[str] = set()
         self._missing_sites = deque(plan.members)
         """The first was awaited at the last decision. A delivered site is removed when it becomes that."""
         self._head_receipt_counts = Counter[str]()
-        self._update_size = 0
         self._last_receipt_at = -math.inf
         self._wait_seconds: dict[str, float] = {}
         """How long the round has waited for each site since its last receipt or this replica's outage."""
         self._slow_sites: set[str] = set()
         self._scanned_at = -math.inf
-        self._cutoff_time = self._running_count = self._reference_seconds = math.inf
-        """They are known from the encoder quorum on, and the last one from `_REFERENCE_FRACTION`."""
+        self._cutoff_time = self._running_count = math.inf
+        """They are known from the encoder quorum on."""
         self._batch_count, self._batch_received_at = 0, -math.inf
 
     def record_receipts(self, receipts: dict[str, Receipt], context: RoundContext) -> None:
         """`receipts` has all of the round's receipts by site, and the new ones last."""
-        count = len(receipts)
+        count, slow_round_counts = len(receipts), self._history.slow_round_counts
         for receipt in itertools.islice(reversed(receipts.values()), count - len(self._delivered_sites)):
             self._delivered_sites.add(receipt.site_id)
             self._head_receipt_counts.update(receipt.summary.tasks)
-            self._update_size = max(self._update_size, receipt.size)
+            self._pace.record_receipt(receipt)
             self._last_receipt_at, self._wait_seconds = context.now, {}
-            if receipt.site_id in self._slow_round_counts and not self._is_slow(receipt.site_id, context):
-                del self._slow_round_counts[receipt.site_id]
+            if receipt.site_id in slow_round_counts and not self._is_slow(receipt.site_id, context):
+                del slow_round_counts[receipt.site_id]
         if count >= self.plan.quorums.encoder and self._running_count == math.inf:
             self._measure_members(context)
-        if count >= _REFERENCE_FRACTION * self._running_count and self._is_continuous:
-            self._reference_seconds = min(self._reference_seconds, context.now - context.round_opened_at)
+        self._pace.measure_reference(receipts.values(), context, running_count=self._running_count)
 
     def decide_seal(self, context: RoundContext, *, has_outdated_quorums: Callable[[], bool]) -> Seal | None:
         """Return None while the round stays open.
@@ -131,7 +119,9 @@ class RoundMachine:
             is_due = is_obsolete or not (remaining_seconds or context.is_recovering)
             return Seal(backoffs={}, seconds_since_last_receipt=context.now - started_at) if is_due else None
         awaited_site = self._find_awaited_site(context)
-        if awaited_site and age_seconds < self.plan.settings.deadline_seconds:
+        if stragglers := self._list_stragglers(context):
+            self._history.straggler_rounds |= dict.fromkeys(stragglers, self.plan.round_number)
+        elif awaited_site and age_seconds < self.plan.settings.deadline_seconds:
             site_ids = self.list_awaited_sites(context) if is_scan_due else [awaited_site]
             self._wait_seconds |= dict.fromkeys(site_ids, context.now - started_at)
             self._slow_sites.update(site_id for site_id in site_ids if self._is_slow(site_id, context))
@@ -185,12 +175,12 @@ class RoundMachine:
     def _create_seal(self, context: RoundContext, elapsed_seconds: float) -> Seal:
         backoffs = {}
         for site_id, seconds in self._wait_seconds.items():
-            is_slow = self._is_slow(site_id, context) and self._is_always_slow(site_id)
+            is_slow = self._is_slow(site_id, context) and self._pace.is_always_slow(site_id)
             if backoff := presence.compute_backoff(
                 self._table, site_id, context, wait_seconds=seconds, is_slow=is_slow
             ):
                 backoffs[site_id] = backoff
-        self._slow_round_counts.update(self._slow_sites)
+        self._history.slow_round_counts.update(self._slow_sites)
         self._slow_sites = set()  # The seal's write can fail, and the decision is then repeated.
         return Seal(backoffs=backoffs, seconds_since_last_receipt=elapsed_seconds)
 
@@ -227,53 +217,39 @@ class RoundMachine:
 
     def _is_absent(self, process: ProcessRecord, context: RoundContext) -> bool:
         return presence.is_lost(process, context) or (
-            presence.is_overdue(process, context, transfer_seconds=self._get_transfer_seconds(process))
+            presence.is_overdue(process, context, transfer_seconds=self._pace.get_transfer_seconds(process))
             and not self._lacks_head_quorum(process.site_id)
         )
 
     def _is_too_slow(self, site_id: str, context: RoundContext) -> bool:
-        if not self._is_slow(site_id, context) or self._lacks_head_quorum(site_id):
-            return False
-        if not self._rare_tasks.isdisjoint(self.plan.members[site_id].label_counts):
+        if not self._is_slow(site_id, context) or self._is_needed(site_id):
             return False
         is_past_target = context.now - context.round_opened_at >= (self.plan.target_seconds or math.inf)
-        return is_past_target or self._is_always_slow(site_id)
+        return is_past_target or self._pace.is_always_slow(site_id)
 
     def _is_slow(self, site_id: str, context: RoundContext) -> bool:
-        """A large site has proportionally more time, and one that was not ready at the opening has none.
+        return self._pace.is_slow(site_id, self._table.list_processes([site_id]), context)
 
-        No site is slow in an evaluation, for which it reads its events again, however long their history.
-        """
-        if self._reference_seconds == math.inf or context.may_hide_sites or self.plan.evaluation:
-            return False
-        processes, seconds = self._table.list_processes([site_id]), self._reference_seconds
-        if any(item.ready_at <= context.round_opened_at and is_running(item, context) for item in processes):
-            seconds *= _SLOW_FACTOR * max(self._count_subjects(site_id) / self._reference_subject_count, 1)
-            seconds += max(map(self._get_transfer_seconds, processes))
-        seconds += _SLOW_MARGIN_SECONDS
-        return context.now - max(context.round_opened_at, context.disturbed_at) >= seconds
+    def _list_stragglers(self, context: RoundContext) -> list[str]:
+        """Return the awaited sites if the round may leave all of them out, and otherwise none."""
+        if not (limit := self._pace.get_straggler_limit(context, last_receipt_at=self._last_receipt_at)):
+            return []
+        awaited = (item for item in self._missing_sites if self._is_awaited(item, context, self._cutoff_time))
+        site_ids = list(itertools.islice(awaited, limit + 1))
+        are_optional = all(
+            self._pace.may_skip_straggler(item) and not self._is_needed(item) for item in site_ids
+        )
+        return site_ids if are_optional and len(site_ids) <= limit else []
 
-    def _is_always_slow(self, site_id: str) -> bool:
-        return self._slow_round_counts[site_id] >= _TOLERATED_SLOW_ROUND_COUNT
+    def _is_needed(self, site_id: str) -> bool:
+        has_rare_task = not self._rare_tasks.isdisjoint(self.plan.members[site_id].label_counts)
+        return has_rare_task or self._lacks_head_quorum(site_id)
 
     def _lacks_head_quorum(self, site_id: str) -> bool:
         quorums, tasks = self.plan.quorums.heads, self.plan.members[site_id].label_counts
         return any(
             self._head_receipt_counts[task] < quorums[task] <= self._site_counts[task] for task in tasks
         )
-
-    def _get_transfer_seconds(self, process: ProcessRecord) -> float:
-        rate = max(process.uplink_kilobits_per_second or 0, _SLOWEST_KILOBITS_PER_SECOND)
-        return _TRANSFER_FACTOR * self._update_size / (125 * rate)
-
-    def _count_subjects(self, site_id: str) -> int:
-        member = self.plan.members[site_id]
-        return max([*member.label_counts.values(), *member.uncapped_counts.values()])
-
-    @cached_property
-    def _reference_subject_count(self) -> int:
-        counts = sorted(map(self._count_subjects, self.plan.members))
-        return counts[math.ceil(_REFERENCE_FRACTION * len(counts)) - 1]
 
     @cached_property
     def _site_counts(self) -> Counter[str]:

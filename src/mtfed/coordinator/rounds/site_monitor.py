@@ -1,10 +1,10 @@
 """Feeding the `LivenessTable` from the sites' connections and the peers."""
 
 import asyncio
+import itertools
 import math
 import secrets
 import time
-from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NoReturn, Protocol
@@ -20,6 +20,7 @@ from mtfed.coordinator.rounds.liveness import (
     RoundContext,
 )
 from mtfed.coordinator.rounds.overload import OverloadDetector
+from mtfed.coordinator.rounds.pace import PaceHistory
 from mtfed.coordinator.rounds.round_logic import RoundMachine
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Name, Struct, T
@@ -41,6 +42,8 @@ _LATE_SECONDS = 0.75
 """A replica is late if it has not checked its connections, or answered a report, for this long."""
 _LOST_PEER_SECONDS = 15.0
 """The sites have left a replica that is silent for this long."""
+_EXITED_PEER_SECONDS = 1.0
+"""The same for one that refuses connections, which they notice at once."""
 _IDLE_INTERVAL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 _SILENT_PEER_SECONDS = 1.0
@@ -105,7 +108,7 @@ class SiteMonitor:
         """The time of each one's first failure since its last response."""
         self._checked_at = self._disturbed_at = -math.inf
         self._machine: RoundMachine | None = None
-        self._slow_round_counts = Counter[str]()
+        self._pace_history = PaceHistory()
         self._is_delayed = False
         self._checked = Signal()
         self._contact_times: dict[str, float] = {}
@@ -154,9 +157,12 @@ class SiteMonitor:
             self._disturbed_at = time.monotonic()
 
     def _detect_late_replicas(self, now: float) -> None:
-        silences = (now - contact_time for contact_time in self._contact_times.values())
+        def is_late(name: str, contact_time: float) -> bool:
+            has_exited = now > self._peers.disconnected_at.get(name, math.inf) + _EXITED_PEER_SECONDS
+            return _LATE_SECONDS < now - contact_time < _LOST_PEER_SECONDS and not has_exited
+
         if now - self._checked_at > _LATE_SECONDS or any(
-            _LATE_SECONDS < seconds < _LOST_PEER_SECONDS for seconds in silences
+            itertools.starmap(is_late, self._contact_times.items())
         ):
             self._disturbed_at = now
 
@@ -228,7 +234,7 @@ class SiteMonitor:
                 self.table,
                 is_revoked=lambda site_id: view.sites[site_id].is_revoked,
                 minimum_extension_seconds=view.minimum_extension_seconds,
-                slow_round_counts=self._slow_round_counts,
+                history=self._pace_history,
             )
         if (view.round.round_number, view.round.state) == (plan.round_number, RoundState.OPEN):
             self._machine.record_receipts(view.receipts, context)

@@ -125,6 +125,8 @@ class VersionStore(ModelStore):
         self._is_loaded_installed = False
         self._save_task: asyncio.Task[None] | None = None
         self._is_save_due = asyncio.Event()
+        self._is_saved = True
+        """Whether a write of `loaded` has started."""
 
     async def enter_epoch(self, epoch: int) -> None:
         """Load the state, at the start and after the operator has accepted a new epoch."""
@@ -154,32 +156,37 @@ class VersionStore(ModelStore):
 
     async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
         is_recovering = self.installed is not None and record.version < self.installed.record.version
+        anchors = self._select_anchors(record, model)
+        if self.installed is not None and is_recovering:
+            anchors = self.installed.anchor_versions
+        if self.loaded is not None and self.loaded.version in anchors.values():
+            await self.wait_until_saved()
         if not is_recovering:
-            installed = InstalledVersion(
-                epoch=self._epoch, record=record, anchor_versions=self._select_anchors(record, model)
-            )
+            installed = InstalledVersion(epoch=self._epoch, record=record, anchor_versions=anchors)
             await asyncio.to_thread(self._state.write_file, self._state.installed_version_path, installed)
             self._log_installation(record, model, source)
             self._set_installed(installed)
         self.loaded = LoadedModel(record.version, record.model_hash, model)
         self._is_loaded_installed = not is_recovering
-        await self._start_saving()
+        self._start_saving()
         reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
 
-    async def _start_saving(self) -> None:
-        while self._save_task is not None and not self._save_task.done():
-            await self.wait_until_saved()
-        if self.loaded is not None:
-            self._is_save_due.clear()
-            self._save_task = asyncio.create_task(self._save_after_training(self.loaded, self.installed))
+    def _start_saving(self) -> None:
+        self._is_saved = False
+        self._is_save_due.clear()
+        if self._save_task is None or self._save_task.done():
+            self._save_task = asyncio.create_task(self._save_newest_model())
 
-    async def _save_after_training(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
-        """Writing a large model at once would take the CPU and the disk from the next round's training."""
-        if loaded.model.encoder.nbytes >= _LARGE_MODEL_SIZE:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_SAVE_DELAY_SECONDS):
-                    await self._is_save_due.wait()
-        await asyncio.to_thread(self._save_model, loaded, installed)
+    async def _save_newest_model(self) -> None:
+        """A disk that is slower than the rounds skips versions, and delays none but an anchor's successor."""
+        while self.loaded is not None and not self._is_saved:
+            # Writing a large model at once would take the CPU and the disk from the next round's training.
+            if self.loaded.model.encoder.nbytes >= _LARGE_MODEL_SIZE:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_SAVE_DELAY_SECONDS):
+                        await self._is_save_due.wait()
+            self._is_saved = True
+            await asyncio.to_thread(self._save_model, self.loaded, self.installed)
 
     def release_save(self) -> None:
         """Write the installed model now, if that is still postponed."""
@@ -190,7 +197,7 @@ class VersionStore(ModelStore):
         if self._save_task is not None:
             await asyncio.shield(self._save_task)
         if self.installed is not None and not self.get_model_path(self.installed.record).exists():
-            await self._start_saving()
+            self._start_saving()
             await self.wait_until_saved()
 
     async def discard_model(self) -> None:
