@@ -11,7 +11,7 @@ import numpy as np
 import polars as pl
 
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import decode, encode
 from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
@@ -80,6 +80,16 @@ def decode_piece(exchange):
     """Return the exchange's `UploadRequest` if it carries data."""
     request = decode(exchange.body, site_api.UploadRequest) if exchange.path == site_api.UPLOAD.path else None
     return request if request and request.data else None
+
+
+def change_artifacts(exchange, response, **changes):
+    """Return `response`, with `changes` to its artifacts if it answers a poll and has any."""
+    if exchange.path == site_api.POLL.path and response.status == 200:
+        poll = decode(response.body, site_api.PollResponse)
+        if poll.artifacts:
+            artifacts = msgspec.structs.replace(poll.artifacts, **changes)
+            response.body = encode(msgspec.structs.replace(poll, artifacts=artifacts))
+    return response
 
 
 async def cancel_task(task):

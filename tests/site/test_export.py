@@ -15,7 +15,13 @@ from mtfed.protocol.errors import ConfigurationError, DataError, UnavailableErro
 from mtfed.site.configuration import Policy
 from mtfed.site.versions.retained import RetainedVersion, list_retained_versions
 from tests.data.samples import NOW, create_labels, write_meds
-from tests.site.federation import list_installations, wait_for_installation, wait_until, write_labels
+from tests.site.federation import (
+    change_artifacts,
+    list_installations,
+    wait_for_installation,
+    wait_until,
+    write_labels,
+)
 from tests.support.commands import invoke_successfully
 
 
@@ -86,7 +92,9 @@ async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_versio
     await wait_for_retention(state, "installed", 1)
 
     async def refuse_manifests(exchange, forward):
-        return web.Response(status=503) if exchange.path.endswith("manifest") else await forward()
+        if exchange.path.endswith("manifest"):
+            return web.Response(status=503)
+        return change_artifacts(exchange, await forward(), header=b"")
 
     federation.proxy.intercept = refuse_manifests
     await federation.apply_settings(last_version=3)

@@ -291,6 +291,7 @@ class _Replica:
             EnvelopeRelay(view, history, collector),
             self._admission,
             SiteAuthenticator(view, configuration.federation_id, workers.frontends.broadcast_message),
+            self._metrics,
         )
         self._internal_routes = [
             *admin_routes,

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol.base import encode
@@ -47,6 +48,7 @@ class Polling:
     _check_access: Callable[[str], None]
     """Takes a site's ID, and raises if the site is revoked or this replica cannot serve it."""
     _read_latest_step: Callable[[BlobKey], Awaitable[bytes]]
+    _metrics: Metrics
     _waking_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
@@ -60,6 +62,7 @@ class Polling:
             response = await self._wait_for_change(site, request)
             if artifacts := response.artifacts:
                 transfer_size = len(artifacts.step) + len(artifacts.header)
+                self._metrics.downloaded_bytes.inc(transfer_size)
             return response
         finally:
             self._monitor.record_poll_end(site, transfer_size=transfer_size)

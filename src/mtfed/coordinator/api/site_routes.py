@@ -21,6 +21,7 @@ from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
@@ -59,6 +60,7 @@ class SiteRoutes:
     _relay: EnvelopeRelay
     _admission: AdmissionQueue
     _authenticator: SiteAuthenticator
+    _metrics: Metrics
 
     def __post_init__(self) -> None:
         self._read_latest_step = alru_cache(maxsize=2)(self._replicator.read_required_blob)
@@ -71,6 +73,7 @@ class SiteRoutes:
             self._admission,
             self._check_access,
             self._read_latest_step,
+            self._metrics,
         )
         self._routes: dict[str, _Route] = dict(
             [

@@ -97,6 +97,8 @@ class VersionRetainer:
             if installed is None or not self._store.has_version(installed.record):
                 return
             await self._store.repair_files()
+            if installed != self._store.installed:
+                continue
             record = installed.record
             target = RetainedVersion(self._state, "installed", installed.epoch, record.version)
             if not await asyncio.to_thread(target.matches_record, record):

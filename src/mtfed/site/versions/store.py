@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +27,8 @@ from mtfed.storage.files import create_directory
 RETAINED_RECORD_NAME = "record.msgpack"
 _LARGE_MODEL_SIZE = 16 * 1024**2
 _SAVE_DELAY_SECONDS = 4.0
+_SAVE_INTERVAL_SECONDS = 15.0
+"""Between two writes of a large model. After a crash the site fetches the steps since the last one again."""
 
 _logger = logging.getLogger(__name__)
 
@@ -127,6 +131,7 @@ class VersionStore(ModelStore):
         self._is_save_due = asyncio.Event()
         self._is_saved = True
         """Whether a write of `loaded` has started."""
+        self._next_save_time = -math.inf
 
     async def enter_epoch(self, epoch: int) -> None:
         """Load the state, at the start and after the operator has accepted a new epoch."""
@@ -178,19 +183,22 @@ class VersionStore(ModelStore):
             self._save_task = asyncio.create_task(self._save_newest_model())
 
     async def _save_newest_model(self) -> None:
-        """A disk that is slower than the rounds skips versions, and delays none but an anchor's successor."""
+        """Versions that are superseded meanwhile are skipped. Only an anchor's successor waits for it."""
         while self.loaded is not None and not self._is_saved:
             # Writing a large model at once would take the CPU and the disk from the next round's training.
             if self.loaded.model.encoder.nbytes >= _LARGE_MODEL_SIZE:
+                delay_seconds = max(self._next_save_time - time.monotonic(), 0) + _SAVE_DELAY_SECONDS
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_SAVE_DELAY_SECONDS):
+                    async with asyncio.timeout(delay_seconds):
                         await self._is_save_due.wait()
+                self._next_save_time = time.monotonic() + _SAVE_INTERVAL_SECONDS
             self._is_saved = True
             await asyncio.to_thread(self._save_model, self.loaded, self.installed)
 
     def release_save(self) -> None:
-        """Write the installed model now, if that is still postponed."""
-        self._is_save_due.set()
+        """Write the installed model now, if a write is due and was postponed for the training."""
+        if time.monotonic() >= self._next_save_time:
+            self._is_save_due.set()
 
     async def repair_files(self) -> None:
         """Write the installed version again if a full disk or a deletion has left it only in memory."""
@@ -208,7 +216,7 @@ class VersionStore(ModelStore):
         self._is_loaded_installed = False
 
     async def wait_until_saved(self) -> None:
-        self.release_save()
+        self._is_save_due.set()
         if self._save_task is not None:
             await asyncio.shield(self._save_task)
 

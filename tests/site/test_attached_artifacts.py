@@ -1,0 +1,58 @@
+"""At continuous pace a poll's response has the next version's step and header. Downloads are the fallback."""
+
+import threading
+
+from mtfed.protocol import site_api
+from mtfed.protocol.base import decode
+from mtfed.site.versions.store import VersionStore
+from tests.site.federation import change_artifacts, list_installations, wait_for_installation
+from tests.site.inspecting_proxy import TruncatedResponse
+from tests.site.test_export import wait_for_retention
+
+
+async def run_until_version_2(start_federation, intercept):
+    """Return the paths of the downloads for version 2."""
+    federation = await start_federation(codec={"downlink_bits": 2})
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    await wait_for_retention(state, "installed", 1)
+    federation.proxy.intercept = intercept
+    await federation.apply_settings(last_version=2)
+    await wait_for_retention(state, "installed", 2)
+    assert list_installations(state)[-1].model_hash == (await federation.admin.get_latest()).model_hash
+    return [exchange.path for exchange in federation.proxy.exchanges if "/versions/2/" in exchange.path]
+
+
+async def test_a_site_that_keeps_pace_downloads_nothing(start_federation):
+    assert await run_until_version_2(start_federation, lambda _, forward: forward()) == []
+
+
+async def test_a_corrupt_attached_step_is_downloaded(start_federation):
+    async def corrupt_step(exchange, forward):
+        return change_artifacts(exchange, await forward(), step=b"corrupt")
+
+    assert await run_until_version_2(start_federation, corrupt_step) == ["/v1/site/versions/2/step"]
+
+
+async def test_a_link_that_breaks_every_long_poll_response_falls_back_on_downloads(start_federation):
+    async def truncate_artifacts(exchange, forward):
+        response = await forward()
+        if exchange.path == site_api.POLL.path and decode(response.body, site_api.PollResponse).artifacts:
+            return TruncatedResponse(response, 1000)
+        return response
+
+    paths = await run_until_version_2(start_federation, truncate_artifacts)
+    assert paths == ["/v1/site/versions/2/step", "/v1/site/versions/2/manifest"]
+
+
+async def test_a_blocked_write_of_the_model_delays_no_round(start_federation, monkeypatch):
+    is_released, save_model = threading.Event(), VersionStore._save_model
+    monkeypatch.setattr(VersionStore, "_save_model", lambda *items: is_released.wait() and save_model(*items))
+    federation = await start_federation(last_version=3)
+    state = await federation.enroll_site()
+    federation.start_site(state)
+    try:
+        await wait_for_installation(state, 3)
+    finally:
+        is_released.set()
+    await wait_for_retention(state, "installed", 3)
