@@ -10,7 +10,7 @@ from collections.abc import Container
 from typing import Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, msgpack
 from msgspec.structs import replace
 
 from mtfed.protocol.accounts import Author, ChangeRecord
@@ -56,7 +56,7 @@ INVITATION_PREFIX = "live/command-invitations/"
 """By site. Each invitation of the site writes it."""
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
-"""The receipts of the current round, by site. The transaction that finishes the round deletes them."""
+"""Batches of the current round's receipts. The transaction that finishes the round deletes them all."""
 ANSWER_PREFIX = "live/answers/"
 """The receipts of the key holders' answers for the sealed round. They are deleted with the others."""
 REPLICA_PREFIX = "live/replicas/"
@@ -71,6 +71,7 @@ CHANGE_PREFIX = "changes/"
 _COMMAND_PREFIX = "commands/"
 """The `CommandRecord`s of this epoch, by command ID. They are written once, and are in no backup."""
 
+_RECEIPT_DECODER = msgpack.Decoder(Receipt | tuple[Receipt, ...])
 _MAXIMUM_DESCRIPTION_LENGTH = 8000
 _PENDING_ROUND_NUMBER = 10**12 - 1
 """It is above every round's number, so the end of a round discards no blob or transfer that has it."""
@@ -410,3 +411,13 @@ def list_result_blobs(result: RoundResult) -> list[BlobKey]:
     if result.version.step_hash is None:
         return [get_manifest_key(result.version)]
     return [get_manifest_key(result.version), get_step_key(result.version)]
+
+
+def add_receipts(receipts: dict[str, Receipt], value: bytes) -> None:
+    """Add a value of `RECEIPT_PREFIX` or `ANSWER_PREFIX` to `receipts`, which keep each site's first.
+
+    Release 0.4.3 stored one receipt in each key.
+    """
+    batch = _RECEIPT_DECODER.decode(value)
+    for receipt in batch if isinstance(batch, tuple) else [batch]:
+        receipts.setdefault(receipt.site_id, receipt)

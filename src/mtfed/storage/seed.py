@@ -140,14 +140,16 @@ def create_restored_dump(
     blobs = {}
     current = get_round(dump)
     if current.state is not RoundState.FINISHED:
-        receipts = tuple(decode(value, Receipt) for value in _select_values(dump, records.RECEIPT_PREFIX))
+        receipts: dict[str, Receipt] = {}
+        for value in _select_values(dump, records.RECEIPT_PREFIX):
+            records.add_receipts(receipts, value)
         refusal = encode(
             Refusal(
                 epoch=federation.epoch,
                 round_number=current.round_number,
                 reason=RefusalReason.RESTORED,
                 message=f"the round was unfinished in the backup from which epoch {epoch} started",
-                receipts=receipts,
+                receipts=tuple(receipts[site_id] for site_id in sorted(receipts)),
             )
         )
         result = RoundResult(

@@ -75,6 +75,7 @@ class ClusterView:
         self.leader: LeaderRecord | None = None
         self.sites: dict[str, SiteRecord] = {}
         self.receipts: dict[str, Receipt] = {}
+        """Like `answers`, in the order of their writes, which is the same at every replica."""
         self.answers: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
@@ -133,16 +134,8 @@ class ClusterView:
     def get_sorted_receipts(self) -> list[Receipt]:
         return [self.receipts[site_id] for site_id in sorted(self.receipts)]
 
-    def list_receipts_by_revision(self) -> list[Receipt]:
-        return self._sort_by_revision(records.RECEIPT_PREFIX, self.receipts)
-
     def list_answers_by_revision(self) -> list[Receipt]:
-        return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)
-
-    def _sort_by_revision(self, prefix: str, receipts: Mapping[str, Receipt]) -> list[Receipt]:
-        """The site's ID orders the receipts of one transaction."""
-        site_ids = sorted(receipts, key=lambda site_id: (self._key_revisions[prefix + site_id], site_id))
-        return [receipts[site_id] for site_id in site_ids]
+        return list(self.answers.values())
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
@@ -178,7 +171,7 @@ class ClusterView:
         listing = await store.get_range(records.LIVE_PREFIX)
         for key in self._key_revisions.keys() - {entry.key for entry in listing.entries}:
             self._apply_change(key, None, listing.revision)
-        for entry in listing.entries:
+        for entry in sorted(listing.entries, key=lambda entry: entry.revision):
             self._apply_change(*entry)
         self._advance_revision(listing.revision)
 
@@ -295,10 +288,12 @@ class ClusterView:
         if key == records.SETTINGS_KEY or key.startswith(records.SITE_PREFIX):
             self.changed_revision = max(self.changed_revision, revision)
             self._members = self._next_quorums = None
-        if key.startswith(records.RECEIPT_PREFIX):
-            _update_table(self.receipts, key, value, Receipt)
-        elif key.startswith(records.ANSWER_PREFIX):
-            _update_table(self.answers, key, value, Receipt)
+        if key.startswith((records.RECEIPT_PREFIX, records.ANSWER_PREFIX)):
+            receipts = self.receipts if key.startswith(records.RECEIPT_PREFIX) else self.answers
+            if value is None:  # The keys are deleted together.
+                receipts.clear()
+            else:
+                records.add_receipts(receipts, value)
         elif key.startswith(records.SITE_PREFIX):
             _update_table(self.sites, key, value, SiteRecord)
         elif key.startswith(records.REPLICA_PREFIX):

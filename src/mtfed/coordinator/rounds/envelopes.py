@@ -40,7 +40,7 @@ class EnvelopeRelay:
         ):
             await view.wait_for_change(view.revision, remaining_seconds)
         self._require_unfinished(request.round_number)
-        receipts, end = view.list_receipts_by_revision(), request.known_count + _MAXIMUM_BATCH_LENGTH
+        receipts, end = list(view.receipts.values()), request.known_count + _MAXIMUM_BATCH_LENGTH
         is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
         index = terms.holder_ids.index(site_id)
         envelopes = await self._read_envelopes(plan, receipts[request.known_count : end], index)

@@ -16,13 +16,12 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.piece_writer import PieceWrite, Validator
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
-from mtfed.coordinator.cluster.group_commit import GroupCommitter
 from mtfed.coordinator.cluster.peer_api import READ_UPLOAD, UploadRangeRequest
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.prefixes import PrefixStore
-from mtfed.protocol.base import encode
+from mtfed.coordinator.rounds.receipts import ReceiptWriter
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -72,7 +71,7 @@ class Ingest:
         self._blobs = replicator.blobs
         self._peers = peers
         self._metrics = metrics
-        self._group_committer = GroupCommitter(view)
+        self._receipt_writer = ReceiptWriter(view, self._RECEIPT_PREFIX)
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
         self._prefixes = PrefixStore()
@@ -228,24 +227,19 @@ class Ingest:
                     ErrorCode.DIGEST_MISMATCH, f"blob {key} does not have {request.size} bytes"
                 )
             return PieceWrite(path, 0, payload, key)
-        if not upload.offset and (
-            data := self._prefixes.take_prefix(site_id, key.round_number, request.offset)
-        ):
+        offset, piece = request.offset, request.data
+        if not upload.offset and (data := self._prefixes.take_prefix(site_id, key.round_number, offset)):
+            offset, piece = 0, data + piece  # One write and one push cost less than two.
+        while piece and upload.offset < offset and (data := await self._fetch_range(site_id, upload, offset)):
             await self._append_piece(site_id, plan, upload, data)
-        while (
-            request.data
-            and upload.offset < request.offset
-            and (data := await self._fetch_range(site_id, upload, request.offset))
-        ):
-            await self._append_piece(site_id, plan, upload, data)
-        if not request.data or request.offset != upload.offset:
+        if not piece or offset != upload.offset:
             return None
-        is_last = request.offset + len(request.data) == request.size
+        is_last = offset + len(piece) == request.size
         if not is_last:
-            await self._append_piece(site_id, plan, upload, request.data)
+            await self._append_piece(site_id, plan, upload, piece)
         self._metrics.uploaded_bytes.inc(len(request.data))
         reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, request.round_number)
-        return PieceWrite(path, request.offset, request.data, key) if is_last else None
+        return PieceWrite(path, offset, piece, key) if is_last else None
 
     async def _fetch_range(self, site_id: str, upload: _Upload, end_offset: int) -> bytes:
         """Return the upload's next bytes, if a gateway has sent them to another replica."""
@@ -305,22 +299,13 @@ class Ingest:
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
         if self.accepts_update(site_id, plan.round_number):
-            if await self._write_receipt(receipt, durability_conditions):
-                reach_failpoint(Failpoint.INGEST_RECEIPT_WRITTEN, plan.round_number)
-                return receipt
+            conditions = self._view.get_conditions(ROUND_KEY) | durability_conditions
+            await self._receipt_writer.write_receipt(receipt, conditions)
             if self.accepts_update(site_id, plan.round_number):
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
-        return await self._resolve_closed_upload(site_id, request)
-
-    async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:
-        site = self._view.sites[receipt.site_id]
-        if site.is_revoked or site.public_key != receipt.public_key:
-            return False
-        receipt_key = self._RECEIPT_PREFIX + receipt.site_id
-        conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
-        return await self._group_committer.commit_write(
-            receipt_key, encode(receipt), conditions | durability_conditions
-        )
+        receipt = await self._resolve_closed_upload(site_id, request)
+        reach_failpoint(Failpoint.INGEST_RECEIPT_WRITTEN, plan.round_number)
+        return receipt
 
 
 class AnswerIngest(Ingest):
