@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from msgspec import UNSET, UnsetType
 
-from mtfed.codec.residues import Residues, compute_checksum, unpack_residues
+from mtfed.codec.residues import Residues, compute_checksum
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
@@ -90,18 +90,11 @@ class UpdateEnvelopes(Struct, frozen=True, array_like=True):
         )
 
 
-def extract_envelopes(
-    terms: MaskingTerms, update: Update, exponent_limits: Mapping[str, int]
-) -> UpdateEnvelopes:
-    """`update` is validated, and `exponent_limits` are those of `UpdateSum.add_update`."""
+def extract_envelopes(update: Update, segments: Mapping[str, tuple[Residues, int]]) -> UpdateEnvelopes:
+    """`update` is validated, and `segments` are the result of `UpdateSum.add_update`."""
     claims = {
-        name: create_claim(
-            name,
-            unpack_residues(update.segments[name], terms.segments[name].bits),
-            proof,
-            exponent_limit=exponent_limits[name],
-        )
-        for name, proof in update.range_proofs.items()
+        name: create_claim(name, residues, update.range_proofs[name], exponent_limit=limit)
+        for name, (residues, limit) in segments.items()
     }
     return UpdateEnvelopes(update.envelopes, claims)
 

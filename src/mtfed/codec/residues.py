@@ -27,6 +27,7 @@ _CHECKSUM_ROW_LENGTHS = (4093, 4091)
 """Two primes, so that two changes share both of their columns only at a distance of 16.7 million."""
 
 
+@functools.cache
 def get_residue_type(bits: int) -> np.dtype[Any]:
     """Residues of 9 to 15 `bits` fill the highest bits of 16, so that they too add as NumPy integers."""
     return np.dtype(f"<u{(bits + 7) // 8}")
@@ -56,10 +57,14 @@ def unpack_residues(data: Buffer, bits: int) -> Residues:
         return np.frombuffer(data, dtype)
     body = np.frombuffer(data, np.uint8, offset=CHECKSUM_LENGTH * dtype.itemsize)
     length = 8 * len(body) // bits
-    residues = body[:length].astype(dtype) << 8
-    for index, plane in enumerate(body[length:].reshape(bits - 8, -1)):
-        residues |= np.unpackbits(plane, bitorder="little") * np.uint8(0x80 >> index)
-    return np.concatenate([residues, np.frombuffer(data, dtype, CHECKSUM_LENGTH)])
+    residues = np.empty(length + CHECKSUM_LENGTH, dtype)
+    residues[length:] = np.frombuffer(data, dtype, CHECKSUM_LENGTH)
+    values = np.multiply(body[:length], np.uint16(256), out=residues[:length])
+    planes = np.unpackbits(body[length:], bitorder="little").reshape(bits - 8, -1)
+    for index, plane in enumerate(planes):
+        plane *= np.uint8(0x80 >> index)
+    values |= functools.reduce(np.bitwise_or, planes)
+    return residues
 
 
 def get_rotated_length(value_count: int) -> int:
@@ -143,13 +148,17 @@ def compute_checksum(residues: Residues) -> Residues:
     body, dtype = residues[:-CHECKSUM_LENGTH], residues.dtype
     if len(body) > sum(_CHECKSUM_ROW_LENGTHS):
         body = np.concatenate([_sum_columns(body, row_length) for row_length in _CHECKSUM_ROW_LENGTHS])
-    sums = (_generate_checksum_weights(dtype)[:, : len(body)] * body).sum(axis=1, dtype=dtype)
+    weights = _generate_checksum_weights(dtype)[:, : len(body)]
+    sums = weights @ body if dtype == FIXED_POINT_TYPE else (weights * body).sum(axis=1, dtype=dtype)
     return np.asarray(residues[-CHECKSUM_LENGTH:] + sums)
 
 
 def _sum_columns(residues: Residues, row_length: int) -> Residues:
-    padded = np.concatenate([residues, np.zeros(-len(residues) % row_length, residues.dtype)])
-    return np.asarray(padded.reshape(-1, row_length).sum(axis=0, dtype=residues.dtype))
+    last_row_length = len(residues) % row_length
+    rows, last_row = residues[: len(residues) - last_row_length], residues[len(residues) - last_row_length :]
+    sums: Residues = rows.reshape(-1, row_length).sum(axis=0, dtype=residues.dtype)
+    sums[:last_row_length] += last_row
+    return sums
 
 
 @functools.cache

@@ -4,6 +4,7 @@ Training comes in cycles. A cycle holds its peak rate for some rounds, decays, a
 only validate, until the data gives a reason for another cycle.
 """
 
+import functools
 import math
 from collections.abc import Collection, Mapping
 
@@ -105,7 +106,11 @@ def is_training_complete(cycle: Cycle, base_version: int, event_count: float) ->
 
 def list_remaining_annealings(cycle: Cycle, base_version: int, event_count: float) -> list[float]:
     """Return the fraction of the peak rate in each training round from the one on `base_version`."""
-    first_age = base_version + 1 - cycle.base_version
+    return list(_compute_remaining_annealings(base_version + 1 - cycle.base_version, event_count))
+
+
+@functools.lru_cache(maxsize=1)  # Each site's assignment needs it.
+def _compute_remaining_annealings(first_age: int, event_count: float) -> list[float]:
     annealings = (_compute_annealing(first_age + index, event_count) for index in range(_LONGEST_CYCLE))
     return [annealing for annealing in annealings if annealing >= FINAL_ANNEALING]
 

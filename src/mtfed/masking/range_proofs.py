@@ -12,6 +12,7 @@ So the opened values depend only on the bound. Only the key holders learn it, an
 See journal/correct-sites-named-as-faulty.md.
 """
 
+import functools
 import secrets
 from collections.abc import Sequence
 from typing import Any
@@ -40,6 +41,7 @@ _PAD_CHECK_DIVISOR = 4
 """One of this many trials opens its pads."""
 
 
+@functools.lru_cache(maxsize=64)
 def get_pad_terms(name: str, segment: SegmentTerms) -> tuple[str, SegmentTerms]:
     """Return the name and the terms of the stream that masks the pads. No task's name has a slash."""
     bits = segment.bits + count_zero_bits(segment.bits)
@@ -133,10 +135,10 @@ def open_claim(
 def is_bound_proven(opened: Residues, claim: ProofClaim, exponent: int) -> bool:
     """Return whether the values of `open_claim` show the bound `2 ** exponent`, within its limit."""
     width, sum_count = _get_width(exponent, opened.itemsize), len(claim.choices)
-    modulus, values = 1 << 8 * opened.itemsize, opened.tolist()
-    pads = map(sorted, zip(values[:-sum_count:2], values[1:-sum_count:2], strict=True))
+    modulus, values = 1 << 8 * opened.itemsize, opened[:-sum_count].tolist()
+    pads = map(sorted, zip(values[::2], values[1::2], strict=True))
     are_pads_valid = all(low < width and (low - width) % modulus == high for low, high in pads)
-    are_sums_valid = all((value + width // 2) % modulus < width for value in values[-sum_count:])
+    are_sums_valid = int((opened[-sum_count:] + opened.dtype.type(width // 2)).max()) < width
     return are_pads_valid and are_sums_valid and exponent <= claim.exponent_limit
 
 
@@ -185,12 +187,14 @@ class _Trials:
     def draw_values(self, residues: Residues) -> Residues:
         """Return coordinates of the encoder, or randomly signed sums of all of a task's terms."""
         if self._has_coordinates:
-            return np.asarray(residues[self._selection])
+            return residues.take(self._selection)
         return np.asarray(self._selection @ residues[:-CHECKSUM_LENGTH], residues.dtype)
 
     def open_values(self, residues: Residues, pads: Residues, choices: bytes) -> Residues:
         """Return the checked pads, and then the sums. It is linear, so it applies to each stream too."""
-        pads = pads.reshape(-1, 2)
-        sums = self.draw_values(residues) + pads[self.summed, np.frombuffer(choices, np.uint8)]
-        opened: Residues = np.concatenate([pads[self._checked].ravel(), sums])
+        choice_indexes = 2 * self.summed + np.frombuffer(choices, np.uint8)
+        checked_pads = pads.reshape(-1, 2).take(self._checked, axis=0).ravel()
+        opened: Residues = np.concatenate(
+            [checked_pads, self.draw_values(residues) + pads.take(choice_indexes)]
+        )
         return opened

@@ -5,6 +5,7 @@ where `w * w + w + 1 = 0`, so `y[j + 1] - w y[j]` is the sum of all three. That 
 Galois ring, whose elements are pairs of residues. A share thus has the size of one stream, not of two.
 """
 
+import functools
 import hashlib
 from collections.abc import Mapping
 
@@ -40,10 +41,16 @@ class StreamGenerator:
         self._encryptor = Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor()
 
     def generate_stream(self, name: str, segment: SegmentTerms) -> Residues:
-        self._encryptor.reset_nonce(hashlib.sha256(name.encode()).digest()[:16])
-        stream = parse_share(self._encryptor.update(bytes(get_share_size(segment))), segment)
+        nonce, zeros = _get_cipher_input(name, get_share_size(segment))
+        self._encryptor.reset_nonce(nonce)
+        stream = np.frombuffer(self._encryptor.update(zeros), get_residue_type(segment.bits))
         shift = count_zero_bits(segment.bits)
-        return np.left_shift(stream, shift, dtype=stream.dtype) if shift else stream
+        return stream * stream.dtype.type(1 << shift) if shift else stream  # NumPy's shift is slower.
+
+
+@functools.lru_cache(maxsize=64)
+def _get_cipher_input(name: str, size: int) -> tuple[bytes, bytes]:
+    return hashlib.sha256(name.encode()).digest()[:16], bytes(size)
 
 
 def create_share(first_sum: Residues, second_sum: Residues) -> Residues:

@@ -289,9 +289,7 @@ class InProcessFederation:
         envelopes = []
         for receipt in receipts:
             update = decode(blobs[receipt.digest], Update)
-            envelopes.append(
-                (receipt, extract_envelopes(terms, update, update_sum.add_update(receipt, update)))
-            )
+            envelopes.append((receipt, extract_envelopes(update, update_sum.add_update(receipt, update))))
         answers = []
         for index, site_id in enumerate(terms.holder_ids[:REQUIRED_ANSWER_COUNT]):
             held_round = self._key_rings[site_id].accept_terms(terms)

@@ -62,12 +62,13 @@ class UpdateSum:
             if not self.contains_update(receipt):
                 self.add_update(receipt, decode(read_payload(receipt), Update))
 
-    def add_update(self, receipt: Receipt, update: Update) -> dict[str, int]:
-        """Return the `compute_exponent_limit` of each of the update's segments."""
-        assignment, limits = create_assignment(self.plan, receipt.site_id, seconds_remaining=0), {}
+    def add_update(self, receipt: Receipt, update: Update) -> dict[str, tuple[Residues, int]]:
+        """Return the residues and the `compute_exponent_limit` of each of the update's segments."""
+        assignment, segments = create_assignment(self.plan, receipt.site_id, seconds_remaining=0), {}
         for name, residues in parse_segments(self._layout, self.plan, update).items():
             self._segments[name] += residues
-            limits[name] = limit = compute_exponent_limit(assignment, name)
+            limit = compute_exponent_limit(assignment, name)
+            segments[name] = residues, limit
             self._exponent_limits[name].append(limit)
             exponent = update.bound_exponents.get(name)
             if exponent is not None and (
@@ -76,7 +77,7 @@ class UpdateSum:
                 self.out_of_range_sites.add(receipt.site_id)
         self._receipts[receipt.site_id] = receipt
         self._step_scales[receipt.site_id] = update.step_scales
-        return limits
+        return segments
 
     def get_partial_sum(self) -> PartialSum:
         names = [name for name, limits in self._exponent_limits.items() if limits]

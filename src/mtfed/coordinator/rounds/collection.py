@@ -7,7 +7,7 @@ does not depend on the batches. Losing a collection costs only time.
 
 import asyncio
 import functools
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 
 from mtfed.aggregation.answers import UpdateEnvelopes, extract_envelopes
@@ -131,7 +131,10 @@ class UpdateCollector:
         self, layout: Layout, plan: RoundPlan, receipts: Sequence[Receipt]
     ) -> UpdateBatch:
         directory = self._replicator.blobs.directory
-        return await self._jobs.run_job(_summarize_updates, layout, directory, receipts, context=plan)
+        batch = await self._jobs.run_job(
+            _summarize_updates, layout, directory, encode(receipts), context=plan
+        )
+        return decode(batch, UpdateBatch)
 
     async def _add_local_updates(self, collection: Collection, receipts: Sequence[Receipt]) -> None:
         """Fetch the updates that are absent or corrupt."""
@@ -186,13 +189,12 @@ def _split_batches(receipts: Sequence[Receipt]) -> Iterator[Sequence[Receipt]]:
     return (receipts[start : start + length] for start in range(0, len(receipts), length))
 
 
-def _summarize_updates(
-    layout: Layout, directory: Path, receipts: Iterable[Receipt], context: RoundPlan
-) -> UpdateBatch:
+def _summarize_updates(layout: Layout, directory: Path, receipts: bytes, context: RoundPlan) -> bytes:
+    """Take and return encoded messages, which cost a tenth of pickled ones."""
     update_sum, envelopes = UpdateSum(layout, context), {}
-    for receipt in receipts:
+    for receipt in decode(receipts, list[Receipt]):
         if (payload := read_intact_blob(directory, get_update_key(receipt))) is not None:
-            exponent_limits = update_sum.add_update(receipt, update := decode(payload, Update))
+            segments = update_sum.add_update(receipt, update := decode(payload, Update))
             if context.masking is not None:
-                envelopes[receipt.site_id] = extract_envelopes(context.masking, update, exponent_limits)
-    return UpdateBatch(partial_sum=update_sum.get_partial_sum(), envelopes=envelopes)
+                envelopes[receipt.site_id] = extract_envelopes(update, segments)
+    return encode(UpdateBatch(partial_sum=update_sum.get_partial_sum(), envelopes=envelopes))
