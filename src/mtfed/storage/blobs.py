@@ -8,7 +8,6 @@ import re
 import threading
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import blake3
@@ -30,8 +29,6 @@ from mtfed.storage.files import (
 
 TEMPORARY_DIRECTORY_NAME = "temporary"
 
-_CONCURRENT_FLUSH_COUNT = 4
-
 _logger = logging.getLogger(__name__)
 _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
 
@@ -46,7 +43,7 @@ def _format_file_name(key: BlobKey) -> str:
 
 def list_blob_keys(directory: Path, kind: BlobKind) -> list[BlobKey]:
     try:
-        matches = [_FILE_NAME.fullmatch(path.name) for path in (directory / kind).iterdir()]
+        matches = map(_FILE_NAME.fullmatch, os.listdir(directory / kind))  # noqa: PTH208
     except FileNotFoundError:
         return []
     except OSError as error:
@@ -66,16 +63,15 @@ def read_intact_blob(directory: Path, key: BlobKey) -> bytes | None:
 def adopt_files(directory: Path, paths: Mapping[Path, BlobKey]) -> None:
     """Move verified temporary files into the store, durably, or raise `StorageError`.
 
-    Their flushes overlap, and they share that of their directory. See `BlobStore.track_adoption`.
+    They share the flush of their directory. See `BlobStore.track_adoption`.
     """
-
-    def adopt_file(path: Path) -> None:
+    # `write_range` has started their writeback. Flushing in threads would double the CPU time.
+    for path in paths:
         with translate_write_errors(path):
             synchronize_path(path)
-            path.replace(get_blob_path(directory, paths[path]))
-
-    with ThreadPoolExecutor(_CONCURRENT_FLUSH_COUNT) as executor:
-        list(executor.map(adopt_file, paths))
+    for path, key in paths.items():
+        with translate_write_errors(path):
+            path.replace(get_blob_path(directory, key))
     for kind in {key.kind for key in paths.values()}:
         with translate_write_errors(directory / kind):
             synchronize_path(directory / kind)

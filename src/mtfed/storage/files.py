@@ -17,7 +17,7 @@ from mtfed.protocol.errors import ConfigurationError, StorageError
 
 _OPEN_FILE_LIMIT = 10240
 """The highest soft limit that every version of macOS accepts."""
-_MINIMUM_WRITEBACK_SIZE = 512 * 1024
+_MINIMUM_WRITEBACK_SIZE = 64 * 1024
 
 
 def is_corruption_error(error: OSError) -> bool:

@@ -16,7 +16,9 @@ from mtfed.storage.records import RoundState
 
 _MINIMUM_BATCH_LENGTH = 16
 """A request waits for this many envelopes while the round is open."""
-_MAXIMUM_BATCH_LENGTH = 128
+_BATCH_LENGTH_LIMITS = (128, 1024)
+_BATCHES_PER_ROUND = 4
+"""A key holder has one request in flight. So few, large batches let it keep up with a busy replica."""
 
 
 @dataclass
@@ -40,7 +42,7 @@ class EnvelopeRelay:
         ):
             await view.wait_for_change(view.revision, remaining_seconds)
         self._require_unfinished(request.round_number)
-        receipts, end = list(view.receipts.values()), request.known_count + _MAXIMUM_BATCH_LENGTH
+        receipts, end = list(view.receipts.values()), request.known_count + self._get_batch_length()
         is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
         index = terms.holder_ids.index(site_id)
         envelopes = await self._read_envelopes(plan, receipts[request.known_count : end], index)
@@ -51,7 +53,11 @@ class EnvelopeRelay:
 
     def count_received_batches(self, request: EnvelopesRequest) -> int:
         """The round's receipts bound it, so no key holder can extend the wait for its answer without end."""
-        return min(request.known_count, len(self._view.receipts)) // _MAXIMUM_BATCH_LENGTH
+        return min(request.known_count, len(self._view.receipts)) // self._get_batch_length()
+
+    def _get_batch_length(self) -> int:
+        shortest, longest = _BATCH_LENGTH_LIMITS
+        return min(max(len(self._view.sites) // _BATCHES_PER_ROUND, shortest), longest)
 
     def _require_unfinished(self, round_number: int) -> None:
         record = self._view.round

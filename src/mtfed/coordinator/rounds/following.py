@@ -68,17 +68,12 @@ class RoundFollower:
             await self._collector.collect_updates(plan, receipts)
             self._metrics.early_updates.inc(len(receipts))
 
-        requested_sites: set[str] = set()
+        requested_count = 0
         while view.round is record:
-            if len(view.receipts) - len(requested_sites) >= BATCH_LENGTH:
-                site_ids = view.receipts.keys() - requested_sites
-                requested_sites |= site_ids
+            if len(view.receipts) - requested_count >= BATCH_LENGTH:
+                receipts, requested_count = list(view.receipts.values())[requested_count:], len(view.receipts)
                 # The aggregation repeats a batch that has failed.
-                self._batches.add(
-                    task := create_shared_task(
-                        collect_batch([view.receipts[site_id] for site_id in site_ids])
-                    )
-                )
+                self._batches.add(task := create_shared_task(collect_batch(receipts)))
                 task.add_done_callback(self._batches.discard)
                 await view.round_changed.wait(_BATCH_INTERVAL_SECONDS)
             else:

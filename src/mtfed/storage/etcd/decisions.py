@@ -80,12 +80,13 @@ class LogReplay(NamedTuple):
     commit_index: int
 
 
+def create_drained_attempt(name: str, attempt_id: str) -> Attempt:
+    return Attempt(name=name, attempt_id=attempt_id, log=None, is_marked_for_bootstrap=False, failure_count=0)
+
+
 def create_drained_report(name: str, attempt_id: str) -> ReplicaReport:
     """Return the report of a drained replica, for which a marker stands while the replica does not answer."""
-    attempt = Attempt(
-        name=name, attempt_id=attempt_id, log=None, is_marked_for_bootstrap=False, failure_count=0
-    )
-    return ReplicaReport(attempt=attempt, role=Role.DRAINED)
+    return ReplicaReport(attempt=create_drained_attempt(name, attempt_id), role=Role.DRAINED)
 
 
 def list_drained_names(reports: Sequence[ReplicaReport]) -> list[str]:

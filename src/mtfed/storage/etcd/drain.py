@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from mtfed.protocol.cluster import get_majority
 from mtfed.protocol.errors import MtfedError, UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
-from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_report
+from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_attempt
 from mtfed.storage.etcd.exchange import PeerReports, ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import fetch_status
@@ -73,8 +73,8 @@ class Drain:
 
     def _publish_report(self) -> contextlib.AbstractContextManager[None]:
         """The report is that of a stopped member, which adopts no view and so allows no cold start."""
-        report = create_drained_report(self._exchange.own_address.name, self._exchange.create_attempt_id())
-        return self._exchange.publish_report(ReplicaReport(attempt=report.attempt))
+        attempt = create_drained_attempt(self._exchange.own_address.name, self._exchange.create_attempt_id())
+        return self._exchange.publish_report(ReplicaReport(attempt=attempt))
 
     async def _try_drain(self, timeout_seconds: float) -> str | None:
         """Return the cause of a failure. The work has its own task, because the caller's may be cancelled."""
