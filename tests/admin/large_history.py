@@ -96,6 +96,7 @@ class LargeHistory:
             last_round_number=LATEST_VERSION + 1,
             current_round=None,
             sites=(*(replace(site, site_id=site_id) for site_id in SITE_IDS[:-1]), slow_site),
+            site_count=len(SITE_IDS),
             tasks=dict.fromkeys(TASKS, task)
             | {"constructor": replace(task, state="converged"), "__proto__": stale_task},
             seconds_to_next_round=75,

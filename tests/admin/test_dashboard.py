@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.rotation import rotate_token
+from mtfed.coordinator.dashboard.tables import PAGE_SIZE
 from mtfed.coordinator.dashboard.views import MAXIMUM_POINT_COUNT, HistoryViews, sample_versions
 from mtfed.protocol import admin_api
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, PROTOCOL_VERSION
@@ -30,6 +31,28 @@ async def test_every_data_route_needs_the_token(large_history_url, path):
         async with session.get(url, headers={"Authorization": f"Bearer {TOKEN}"}) as response:
             assert response.status == 200
             assert response.headers["Content-Security-Policy"].startswith("default-src 'none'")
+
+
+async def test_the_replica_sorts_and_filters_the_sites_and_sends_one_page(large_history_url):
+    async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {TOKEN}"}) as session:
+
+        async def read_view(path):
+            async with session.get(f"{large_history_url}dashboard/api/{path}") as response:
+                return await response.json() if response.ok else response.status
+
+        view = await read_view("status?sort=outcome")
+        assert (len(view["page"]["rows"]), view["page"]["row_count"]) == (PAGE_SIZE, 1000)
+        assert view["page"]["rows"][0]["outcome"] == "late"
+        assert view["condition_counts"] == {"included": 999, "late": 1}
+        assert view["status"]["sites"] == view["conditions"] == []
+        page = (await read_view("status?filter=SITE-99&order=descending&limit=2"))["page"]
+        assert ([row["site_id"] for row in page["rows"]], page["row_count"]) == (["site-998", "site-997"], 9)
+        assert (await read_view("status?filter=out of time"))["page"]["row_count"] == 1
+        view = await read_view("versions/1")
+        assert (len(view["updates"]["rows"]), view["updates"]["row_count"]) == (PAGE_SIZE, 1000)
+        assert "site-998" not in str(view)
+        for query in ("sort=other", "limit=-1", "order=1", "other=1"):
+            assert await read_view(f"status?{query}") == 400
 
 
 async def test_a_failed_read_of_etcd_is_explained(tmp_path):

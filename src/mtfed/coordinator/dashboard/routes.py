@@ -7,6 +7,7 @@ from pathlib import PurePosixPath
 import msgspec
 from aiohttp import web
 
+from mtfed.coordinator.dashboard.tables import StatusView, TableQuery, create_status_view
 from mtfed.coordinator.dashboard.views import DashboardSource, HistoryViews
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.reporting.card_page import STYLE_SHEET
@@ -29,17 +30,24 @@ _SECURITY_HEADERS = {
 
 
 def create_dashboard_routes(source: DashboardSource, *, authorize: _Authorizer) -> list[web.RouteDef]:
+    async def describe_status(query: TableQuery) -> StatusView:
+        return create_status_view(await source.get_status(), query)
+
     views = HistoryViews(source)
     queries: dict[str, Callable[..., Awaitable[object]]] = {
         "session": _accept_session,
-        "status": source.get_status,
         "highlights": source.get_highlights,
-        f"versions/{{version:{_NUMBER}}}": views.describe_version,
         f"cards/{{version:{_NUMBER}}}": source.create_card_page,
         f"rounds/{{last_round:{_NUMBER}}}": views.list_recent_rounds,
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }
     handlers = {f"api/{path}": _create_query_handler(query, authorize) for path, query in queries.items()}
+    handlers |= {
+        "api/status": _create_query_handler(describe_status, authorize, has_table=True),
+        f"api/versions/{{version:{_NUMBER}}}": _create_query_handler(
+            views.describe_version, authorize, has_table=True
+        ),
+    }
     for file in (resources.files(__package__) / "static").iterdir():
         if content_type := _CONTENT_TYPES.get(PurePosixPath(file.name).suffix):
             path = "" if file.name == "index.html" else file.name
@@ -70,11 +78,18 @@ def _create_file_handler(body: bytes, content_type: str) -> _Handler:
     return serve_file
 
 
-def _create_query_handler(query: Callable[..., Awaitable[object]], authorize: _Authorizer) -> _Handler:
+def _create_query_handler(
+    query: Callable[..., Awaitable[object]], authorize: _Authorizer, *, has_table: bool = False
+) -> _Handler:
     async def serve_query(request: web.Request) -> web.Response:
         try:
             await authorize(request)
-            value = await query(**{name: int(text) for name, text in request.match_info.items()})
+            arguments: list[object] = list(map(int, request.match_info.values()))
+            if has_table:
+                arguments.append(msgspec.convert(dict(request.query), TableQuery, strict=False))
+            value = await query(*arguments)
+        except msgspec.ValidationError as error:
+            return web.Response(status=400, text=str(error))
         except RequestError as error:
             headers = {"WWW-Authenticate": "Bearer"} if error.code is ErrorCode.UNAUTHORIZED else {}
             return web.Response(status=error.code.http_status, text=str(error), headers=headers)

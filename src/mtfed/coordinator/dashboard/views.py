@@ -5,7 +5,9 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from async_lru import alru_cache
+from msgspec.structs import replace
 
+from mtfed.coordinator.dashboard.tables import Page, TableQuery, UpdateRow, select_update_page
 from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
@@ -55,10 +57,18 @@ class CurvePoint(Struct, frozen=True, kw_only=True):
     stale_tasks: tuple[str, ...]
 
 
+class HeadView(Struct, frozen=True, kw_only=True):
+    state: str
+    applied_count: int
+    withheld_count: int
+
+
 class VersionView(Struct, frozen=True, kw_only=True):
     manifest: Manifest
+    """It lacks the lists of sites."""
     committed_at: float | None
-    head_states: dict[str, str]
+    heads: dict[str, HeadView]
+    updates: Page[UpdateRow]
 
 
 class RoundView(Struct, frozen=True, kw_only=True):
@@ -90,12 +100,25 @@ class HistoryViews:
         self._get_point = alru_cache(_CACHED_POINT_COUNT)(self._read_point)
         self._points_lock = asyncio.Lock()
 
-    async def describe_version(self, version: int) -> VersionView:
+    async def describe_version(self, version: int, query: TableQuery) -> VersionView:
         manifest = decode(await self._read_manifest(await self._get_version(version)), Manifest)
+        heads = manifest.heads.items()
         return VersionView(
-            manifest=manifest,
+            manifest=replace(
+                manifest,
+                updates=(),
+                heads={task: replace(head, site_weights={}, withheld_sites=()) for task, head in heads},
+            ),
             committed_at=await self._source.get_commit_time(version),
-            head_states={task: head.state for task, head in manifest.heads.items()},
+            heads={
+                task: HeadView(
+                    state=head.state,
+                    applied_count=len(head.site_weights),
+                    withheld_count=len(head.withheld_sites),
+                )
+                for task, head in heads
+            },
+            updates=select_update_page(manifest, query),
         )
 
     async def list_curve_points(self, last_version: int, version_count: int) -> list[CurvePoint]:

@@ -2,7 +2,7 @@
 
 import { createBadge, createHtml, getElement, updateContent } from "./dom.js";
 import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
-import { hasProblem } from "./sites.js";
+import { countProblems } from "./sites.js";
 
 /** An ended cycle may have left heads stale, or without evidence. */
 function describeProgress({ cycle, tasks }) {
@@ -14,8 +14,7 @@ function describeProgress({ cycle, tasks }) {
 
 /** Return the federation's state, its tone, and the reason why no round is open. */
 export function describeActivity(status) {
-  const { settings, sites, latest } = status;
-  const siteCount = sites.filter((site) => Object.keys(site.label_counts).length).length;
+  const { settings, member_count: siteCount, latest } = status;
   const schedule = `A round opens at least every ${formatCountdown(settings.round_seconds)}.`;
   const activity = describeProgress(status);
   if (status.is_stalled) return ["Stalled", "critical", schedule];
@@ -35,7 +34,7 @@ export function describeActivity(status) {
 function createStateBadges(status) {
   const [activity, tone] = describeActivity(status);
   const replicaCount = status.replicas.filter((replica) => replica.state !== "ready").length;
-  const siteCount = status.sites.filter(hasProblem).length;
+  const siteCount = countProblems(status.condition_counts);
   const staleCount = status.latest.stale_tasks.length;
   const alertCount = [status, ...status.replicas].flatMap(({ alerts }) => alerts).length;
   return [

@@ -8,9 +8,9 @@ import { renderHeader } from "./header.js";
 import { changeSelection, readSelection, showAnchor } from "./navigation.js";
 import { renderOverview, renderRounds } from "./overview.js";
 import { endSession, startSession } from "./session.js";
-import { renderSites } from "./sites.js";
+import { renderSites, siteTable } from "./sites.js";
 import { renderTasks } from "./tasks.js";
-import { renderTags, renderVersion, renderVersionError } from "./version.js";
+import { renderTags, renderVersion, renderVersionError, updateTable } from "./version.js";
 
 const POLL_INTERVAL_SECONDS = 2;
 const STATUS_TIMEOUT_SECONDS = 10;
@@ -18,6 +18,8 @@ const MAXIMUM_STATUS_AGE_SECONDS = 5;
 
 let status = null;
 let statusTime = 0;
+let statusQueue = Promise.resolve();
+let isStatusQueued = false;
 let statusFailure = null;
 let taskHistory = null;
 let historyQueue = Promise.resolve();
@@ -32,7 +34,9 @@ function updateHeader() {
 
 async function refreshStatus() {
   try {
-    status = await fetchJson("status", { timeoutSeconds: STATUS_TIMEOUT_SECONDS });
+    const path = `status?${siteTable.formatQuery(getElement("site-filter").value)}`;
+    const view = await fetchJson(path, { timeoutSeconds: STATUS_TIMEOUT_SECONDS });
+    status = { ...view, ...view.status };
     renderOverview(status);
     if (taskHistory) renderTasks(status, taskHistory);
     renderSites(status);
@@ -45,11 +49,27 @@ async function refreshStatus() {
   updateHeader();
 }
 
+/** Like `queueHistoryRefresh`. Keystrokes in the filter share a request. */
+function queueStatusRefresh() {
+  if (!isStatusQueued) {
+    isStatusQueued = true;
+    statusQueue = statusQueue.then(() => {
+      isStatusQueued = false;
+      return refreshStatus();
+    });
+  }
+  return statusQueue;
+}
+
+function fetchVersion(name, version, epoch) {
+  return fetchCached(name, `versions/${version}?${updateTable.formatQuery(readSelection().task ?? "")}`, epoch);
+}
+
 async function refreshVersion({ epoch, latest }, latestView, bestVersions) {
   const { version, task } = readSelection();
   try {
     if (!/^\d{0,12}$/.test(version)) throw new Error(`there is no version ${version}`);
-    const view = version ? await fetchCached("version", `versions/${version}`, epoch) : latestView;
+    const view = version ? await fetchVersion("version", version, epoch) : latestView;
     const nextVersion = view.manifest.version + 1;
     const [point] = nextVersion <= latest.version ? await fetchCached("scores", `curves/${nextVersion}/1`, epoch) : [];
     renderVersion(view, { validation: point?.tasks ?? null, bestVersions, selectedTask: task });
@@ -62,7 +82,7 @@ async function refreshHistory(current) {
   const { epoch, latest } = current;
   const [rounds, latestView, curvePoints, highlights] = await Promise.all([
     fetchCached("rounds", `rounds/${current.last_round_number}`, [epoch, current.current_round === null]),
-    fetchCached("latest", `versions/${latest.version}`, epoch),
+    fetchVersion("latest", latest.version, epoch),
     fetchCached("curves", `curves/${latest.version}/${getElement("range").value}`, epoch),
     fetchJson("highlights"),
   ]);
@@ -101,13 +121,15 @@ await startSession();
 statusTime = Date.now();
 for (const id of ["metric", "range"]) getElement(id).addEventListener("change", queueHistoryRefresh);
 getElement("version-input").addEventListener("change", (event) => changeSelection({ version: event.target.value }));
-getElement("site-filter").addEventListener("input", () => status && renderSites(status));
+getElement("site-filter").addEventListener("input", queueStatusRefresh);
+siteTable.onQueryChange = queueStatusRefresh;
+updateTable.onQueryChange = queueHistoryRefresh;
 window.addEventListener("popstate", showSelectedVersion);
 showSelectedVersion();
 setInterval(updateHeader, 1000);
 
 for (;;) {
-  await refreshStatus();
+  await queueStatusRefresh();
   await new Promise((resolve) => setTimeout(resolve, 1000 * POLL_INTERVAL_SECONDS));
   await new Promise(requestAnimationFrame); // This waits while the tab is hidden.
 }

@@ -6,7 +6,6 @@ import { formatAddress, formatBytes, formatCode, formatCount, formatCountdown, f
 import { describeActivity } from "./header.js";
 import { renderTable } from "./table.js";
 
-const MAXIMUM_NAMED_SITE_COUNT = 8;
 
 function describeDeadline({ state, is_extended, seconds_remaining }) {
   if (state !== "open") return "Aggregating";
@@ -14,10 +13,10 @@ function describeDeadline({ state, is_extended, seconds_remaining }) {
   return is_extended ? `No quorum at the deadline; extended for ${countdown}` : `${countdown} to the deadline`;
 }
 
-function describeAwaitedSites({ current_round: { awaited_sites: siteIds }, sites }) {
+function describeAwaitedSites({ current_round: { awaited_sites: siteIds }, awaited_count: count, sites }) {
   const describeSite = (id) => `${id} (${formatCode(sites.find((site) => site.site_id === id).phase ?? "not seen yet")})`;
-  const names = siteIds.slice(0, MAXIMUM_NAMED_SITE_COUNT).map(describeSite).join(", ");
-  const omittedCount = siteIds.length - MAXIMUM_NAMED_SITE_COUNT;
+  const names = siteIds.map(describeSite).join(", ");
+  const omittedCount = count - siteIds.length;
   return `Waiting for ${names}${omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : ""}.`;
 }
 

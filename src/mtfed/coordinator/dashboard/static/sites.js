@@ -2,9 +2,8 @@
 
 import { createBadge, createHtml, createText, getElement, updateContent } from "./dom.js";
 import { formatAge, formatCode, formatCount } from "./format.js";
-import { renderTable } from "./table.js";
+import { PagedTable } from "./table.js";
 
-// The table lists the outcomes in this order, so that problems come first.
 const OUTCOME_TONES = {
   suspended: "critical",
   absent: "critical",
@@ -30,13 +29,9 @@ function getTone(outcome) {
   return OUTCOME_TONES[outcome] ?? "critical";
 }
 
-/** The outcomes of a contributing site change in every round, and must not move its row. */
-function getSortIndex(outcome) {
-  return OUTCOMES.indexOf(["accent", "good"].includes(getTone(outcome)) ? "active" : outcome);
-}
-
-export function hasProblem(site) {
-  return ["critical", "warning"].includes(getTone(getOutcome(site)));
+export function countProblems(conditionCounts) {
+  const problems = OUTCOMES.filter((outcome) => ["critical", "warning"].includes(getTone(outcome)));
+  return problems.reduce((sum, outcome) => sum + (conditionCounts[outcome] ?? 0), 0);
 }
 
 function describeDetails({ phase, decline_reason: reason, declined_round: round }) {
@@ -59,47 +54,43 @@ function listTasks(site) {
 }
 
 const SITE_COLUMNS = [
-  { heading: "Site", getContent: (site) => site.site_id, getSortKey: (site) => site.site_id },
+  { heading: "Site", getContent: (site) => site.site_id, sort: "site" },
   {
     heading: "Outcome",
     className: "outcome",
     getContent: (site) => [createBadge(getOutcome(site), getTone(getOutcome(site))), " ", createText("note", describeDetails(site))],
-    getSortKey: (site) => getSortIndex(getOutcome(site)),
+    sort: "outcome",
   },
   {
     heading: "Last seen",
     className: "number",
     getContent: ({ seconds_since_seen: seconds }) => (seconds === null ? null : formatAge(seconds)),
-    getSortKey: (site) => site.seconds_since_seen,
+    sort: "seen",
   },
-  { heading: "Release", getContent: (site) => site.release, getSortKey: (site) => site.release },
+  { heading: "Release", getContent: (site) => site.release, sort: "release" },
   {
     heading: "Last round",
     className: "number",
     getContent: (site) => site.last_update_round,
-    getSortKey: (site) => site.last_update_round,
+    sort: "round",
   },
-  { heading: "Uplink", className: "number", getContent: formatUplink, getSortKey: (site) => site.uplink_kilobits_per_second },
-  { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), getSortKey: countLabels },
+  { heading: "Uplink", className: "number", getContent: formatUplink, sort: "uplink" },
+  { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), sort: "labels" },
   { heading: "Tasks", className: "list", getContent: (site) => listTasks(site).join(", ") },
 ];
 
-export function renderSites({ sites }) {
+export const siteTable = new PagedTable("outcome");
+
+export function renderSites({ site_count: siteCount, condition_counts: counts, conditions, page }) {
   const createSwatch = (outcome, title = "") => createHtml("span", { class: `swatch ${getTone(outcome)}`, title });
   const legend = OUTCOMES.map((outcome) => {
-    const count = sites.filter((site) => getOutcome(site) === outcome).length;
+    const count = counts[outcome];
     return count > 0 && createText("", createSwatch(outcome), `${formatCount(count)} ${outcome}`);
   });
   updateContent(getElement("site-legend"), legend);
   updateContent(
     getElement("site-map"),
-    sites.map((site) => createSwatch(getOutcome(site), `${site.site_id}: ${getOutcome(site)}`)),
+    conditions.map(([siteId, outcome]) => createSwatch(outcome, `${siteId}: ${outcome}`)),
   );
-  const query = getElement("site-filter").value.trim().toLowerCase();
-  const isMatch = (site) =>
-    [site.site_id, getOutcome(site), describeDetails(site), site.release ?? "", ...listTasks(site)].some((text) =>
-      text.toLowerCase().includes(query),
-    );
-  const emptyText = sites.length ? "No site matches." : "No site yet. Run `mtfed admin invite`.";
-  renderTable(getElement("sites"), SITE_COLUMNS, sites.filter(isMatch), { emptyText, sortHeading: "Outcome" });
+  siteTable.render(getElement("sites"), SITE_COLUMNS, page, siteCount ? "No site matches." : "No site yet. Run `mtfed admin invite`.");
 }

@@ -4,7 +4,7 @@ import { createBadge, createHeadBadge, createHtml, getElement, getOwn, updateCon
 import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 import { formatMetric, getMetrics } from "./metrics.js";
 import { changeSelection, createVersionLink } from "./navigation.js";
-import { renderTable } from "./table.js";
+import { PagedTable, renderTable } from "./table.js";
 
 /** The updates of a validation round hold only metrics, and change no parameter. */
 function isValidationRound(manifest) {
@@ -23,26 +23,24 @@ function describeUpdates(manifest, task, count) {
   ];
 }
 
-function renderUpdates(manifest, selectedTask) {
-  const head = getOwn(manifest.heads, selectedTask);
-  const updates = manifest.updates.filter(({ receipt }) => !head || receipt.summary.tasks.includes(selectedTask));
-  const getSiteId = ({ receipt }) => receipt.site_id;
-  const getWeight = (update) => (head ? (getOwn(head.site_weights, getSiteId(update)) ?? null) : update.weight);
+export const updateTable = new PagedTable("site");
+
+function renderUpdates(manifest, page, selectedTask) {
   const describeHeads = ({ receipt }) =>
     receipt.summary.tasks.map((task) => (manifest.heads[task].is_stale ? `${task} (withheld)` : task)).join(", ");
   const columns = [
-    { heading: "Site", getContent: getSiteId, getSortKey: getSiteId },
-    { heading: "Weight", className: "number", getContent: (update) => getWeight(update)?.toFixed(4) ?? "withheld", getSortKey: getWeight },
-    { heading: "Size", className: "number", getContent: ({ receipt }) => formatBytes(receipt.size), getSortKey: ({ receipt }) => receipt.size },
+    { heading: "Site", getContent: ({ receipt }) => receipt.site_id, sort: "site" },
+    { heading: "Weight", className: "number", getContent: ({ weight }) => weight?.toFixed(4) ?? "withheld", sort: "weight" },
+    { heading: "Size", className: "number", getContent: ({ receipt }) => formatBytes(receipt.size), sort: "size" },
     { heading: "Digest", getContent: ({ receipt }) => createHtml("code", {}, receipt.digest.slice(0, 12)) },
     { heading: "Heads", className: "list", getContent: describeHeads },
   ];
   if (isValidationRound(manifest)) columns.splice(1, 1);
-  updateContent(getElement("version-updates-title"), describeUpdates(manifest, selectedTask, updates.length));
-  renderTable(getElement("version-updates"), columns, updates, { emptyText: "No updates." });
+  updateContent(getElement("version-updates-title"), describeUpdates(manifest, selectedTask, page.row_count));
+  updateTable.render(getElement("version-updates"), columns, page, "No updates.");
 }
 
-function renderHeads({ manifest, head_states: states }, { validation, bestVersions, selectedTask }) {
+function renderHeads({ manifest, heads }, { validation, bestVersions, selectedTask }) {
   const createTaskButton = (task) => {
     const onclick = () => changeSelection({ task: selectedTask === task ? "" : task });
     return createHtml("button", { type: "button", "aria-pressed": selectedTask === task, onclick }, task);
@@ -53,7 +51,7 @@ function renderHeads({ manifest, head_states: states }, { validation, bestVersio
     getContent: ([task]) => formatMetric(getMetrics(manifest.settings.tasks[task].type)[name], getOwn(validation, task)),
   });
   const createBadges = ([task]) => [
-    createHeadBadge(states[task]),
+    createHeadBadge(heads[task].state),
     getOwn(bestVersions, task)?.version === manifest.version && [" ", createBadge("best", "accent")],
   ];
   const columns = [
@@ -62,8 +60,8 @@ function renderHeads({ manifest, head_states: states }, { validation, bestVersio
     createMetricColumn("AUROC or R²", "score"),
     createMetricColumn("Loss", "loss"),
     createMetricColumn("Predicted/observed", "calibration"),
-    { heading: isValidationRound(manifest) ? "Validated" : "Applied", className: "number", getContent: ([, head]) => Object.keys(head.site_weights).length },
-    { heading: "Withheld", className: "number", getContent: ([, head]) => head.withheld_sites.length },
+    { heading: isValidationRound(manifest) ? "Validated" : "Applied", className: "number", getContent: ([task]) => heads[task].applied_count },
+    { heading: "Withheld", className: "number", getContent: ([task]) => heads[task].withheld_count },
     { heading: "Quorum", className: "number", getContent: ([, head]) => head.quorum },
     { heading: "Changed at", className: "number", getContent: ([, head]) => `v${head.changed_version}` },
     { heading: "Lending tasks", className: "list", getContent: ([, head]) => head.lending_tasks.join(", ") },
@@ -95,7 +93,7 @@ export function renderVersion(view, { validation, bestVersions, selectedTask }) 
   updateContent(getElement("version-summary"), facts.filter(Boolean).join(" · "));
   getElement("version-contents").hidden = false;
   renderHeads(view, { validation, bestVersions, selectedTask });
-  renderUpdates(manifest, selectedTask);
+  renderUpdates(manifest, view.updates, selectedTask);
   updateContent(
     getElement("version-hashes"),
     Object.entries(hashes).map(([name, hash]) => [createHtml("dt", {}, name), createHtml("dd", {}, createHtml("code", {}, hash ?? "–"))]),
