@@ -123,7 +123,6 @@ def test_kernel_follows_the_bound_version(encoder, precision):
     features = create_features(5)
 
     def embed_features(seed):
-        """The version's memory is freed, so that the next one can get its address."""
         with encoder.bind_parameters(torch.from_numpy(create_initial_model(encoder.layout, seed).encoder)):
             return encoder.embed(features)
 

@@ -112,7 +112,7 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
             assignment.directive,
             round_number=plan.round_number,
             subspace=plan.code.subspace,
-            anchors=anchors or {},
+            anchors=[anchors or {}],
         )
         largest_rms = compute_delta_limit(assignment) + compute_largest_step_sum(
             assignment.directive.training

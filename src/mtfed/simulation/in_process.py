@@ -203,7 +203,7 @@ class InProcessFederation:
         assignment = create_assignment(plan, site_id, seconds_remaining=plan.settings.deadline_seconds)
         trainer, baselines = self._trainers[site_id], self.baselines.setdefault(site_id, {})
         try:
-            result = trainer.run_round(self.model, assignment, anchors=self.anchors, baselines=baselines)
+            result = trainer.run_round(self.model, assignment, anchors=[self.anchors], baselines=baselines)
         finally:
             self.withheld_tasks[site_id] = trainer.label_checker.withheld_tasks or ()
         if transform_result is not None:

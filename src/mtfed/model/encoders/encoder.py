@@ -190,6 +190,8 @@ class Encoder:
         for parameter, view in self._bound_views:
             parameter.data = view
         self.module.train(is_training)
+        if self.controls.quantizer:
+            self.controls.quantizer.is_current = False
         try:
             with torch.set_grad_enabled(is_training):
                 yield

@@ -29,11 +29,11 @@ from mtfed.model.encoders.vectors import IS_SUPPORTED, LANE_COUNT
 
 
 class Quantizer:
-    """Holds the 8-bit copy of the matrices that it saw last. They must not change while it exists."""
+    """Holds the 8-bit copy of one version's matrices. The next version reuses its memory."""
 
     def __init__(self) -> None:
-        self._expansion = torch.empty(0)
-        """The reference keeps other weights from getting the same address."""
+        self.is_current = False
+        """Clear it when the matrices change."""
         self._weights, self._scales = np.empty(0, np.uint8), np.empty(0, np.float32)
 
     def quantize_matrices(self, expansion: Tensor, projection: Tensor) -> tuple[Bytes, Vector]:
@@ -42,13 +42,13 @@ class Quantizer:
         if len(self._scales) != 3 * gate_count:
             self._weights = np.empty(gate_count * UNIT_WEIGHT_COUNT, np.uint8)
             self._scales = np.empty(3 * gate_count, np.float32)
-        if expansion.data_ptr() != self._expansion.data_ptr():
+        if not self.is_current:
             arrays = _get_array(expansion), _get_array(projection), self._weights, self._scales
             bounds = _divide_gates(gate_count)
             run_tasks(
                 lambda part: quantize_weights(part[0], part[1], *arrays), bounds, thread_count=len(bounds)
             )
-            self._expansion = expansion.detach()
+            self.is_current = True
         return self._weights, self._scales
 
 

@@ -1,7 +1,7 @@
 """Stale protection: a loss that keeps a stale head's outputs. See journal/stale-protection.md."""
 
-from collections.abc import Mapping
-from dataclasses import replace
+from collections import ChainMap, defaultdict
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 import torch
@@ -28,20 +28,32 @@ class AnchorLoss:
         base: Model,
         directive: TrainingDirective,
         *,
-        anchors: Mapping[str, Model],
+        anchors: Iterable[Mapping[str, Model]],
         features: RowFeatures,
         rows: Rows,
     ) -> None:
         self._rows = np.unique(rows)
         self._weight = _WEIGHT_FACTOR * directive.training.anchor_strength / len(directive.tasks)
+
+        def compute_anchor_outputs(models: Mapping[str, Model]) -> dict[str, Tensor]:
+            """The heads of one encoder share a pass. A linear path does not depend on the encoder."""
+            names, outputs = defaultdict[int, list[str]](list), dict[str, Tensor]()
+            for name in sorted(models.keys() & directive.tasks.keys()):
+                if name in models[name].heads:
+                    names[id(models[name].encoder)].append(name)
+            for group in names.values():
+                model = Model(models[group[0]].encoder, {name: models[name].heads[name] for name in group})
+                columns = compute_outputs(encoder, model, group, features, rows=self._rows).T
+                outputs |= dict(zip(group, torch.from_numpy(columns), strict=True))
+            return outputs
+
+        outputs = ChainMap(*map(compute_anchor_outputs, anchors if self._weight else ()))
         self._terms = []
-        names = [name for name in sorted(anchors) if name in directive.tasks and name in anchors[name].heads]
-        for name in names if self._weight else ():
+        for name in sorted(outputs):
             task_loss = create_task_loss(directive.tasks[name])
-            anchor = replace(anchors[name], linear_paths={})  # A path does not depend on the encoder.
-            outputs = compute_outputs(encoder, anchor, [name], features, rows=self._rows)
-            targets = task_loss.compute_means(torch.from_numpy(outputs[:, 0]))
-            self._terms.append((task_loss, torch.tensor(base.heads[name]), targets))
+            self._terms.append(
+                (task_loss, torch.tensor(base.heads[name]), task_loss.compute_means(outputs[name]))
+            )
 
     def compute_gradient(self, embeddings: Tensor, rows: Rows) -> Tensor:
         """Return the loss's gradient with respect to the `embeddings` of `rows`."""

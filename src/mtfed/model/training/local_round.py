@@ -1,7 +1,7 @@
 """What one round at a site is computed from."""
 
 import math
-from collections.abc import Callable, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, TypeVar, cast
@@ -40,8 +40,8 @@ class LocalRound:
     """Whether the noise is independent of the values that it covers, so that two simulations can share it."""
     is_masked: bool = False
     """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
-    anchors: Mapping[str, Model] = field(default_factory=dict)
-    """For each stale task, the version whose outputs the site keeps."""
+    anchors: Iterable[Mapping[str, Model]] = ()
+    """For each stale task, the version whose outputs the site keeps. Only one item is in memory at a time."""
     baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
     """The site's only state between rounds. The trainer updates it."""
     noise_limit: float = math.inf

@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from mtfed.codec import Model
 from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.labels.outputs import split_labels
@@ -48,9 +49,12 @@ class OutputSplitter:
             inputs,
             base=split_model(inputs.base),
             incumbent=inputs.incumbent and split_model(inputs.incumbent),
-            anchors=self.repeat_values({task: split_model(model) for task, model in inputs.anchors.items()}),
+            anchors=map(self._split_anchors, inputs.anchors),
             directive=self.split_directive(inputs.directive),
         )
+
+    def _split_anchors(self, anchors: Mapping[str, Model]) -> dict[str, Model]:
+        return self.repeat_values({task: split_model(model) for task, model in anchors.items()})
 
     def split_directive(self, directive: TrainingDirective) -> TrainingDirective:
         """Every dictionary of a directive is by task or by output."""

@@ -143,7 +143,7 @@ class Participation:
             result = trainer.run_round(
                 loaded.model,
                 assignment,
-                anchors=self._store.load_anchors() if assignment.code else {},
+                anchors=self._store.iterate_anchors(),
                 baselines=baselines,
                 has_paired_noise=self._has_paired_noise,
                 time_limit_seconds=self._client.link.get_training_seconds(

@@ -1,10 +1,11 @@
 """A site's data and trainer behind its policy. Every local failure leaves this module as a code."""
 
 import contextlib
+import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -229,7 +230,7 @@ class SiteTrainer:
         base: Model,
         assignment: Assignment,
         *,
-        anchors: Mapping[str, Model] = {},
+        anchors: Iterable[Mapping[str, Model]] = (),
         baselines: MutableMapping[str, Baseline] | None = None,
         has_paired_noise: bool = True,
         time_limit_seconds: float = math.inf,
@@ -283,11 +284,12 @@ class SiteTrainer:
         target_seconds = math.inf
         if assignment.target_seconds is not None and upload_seconds is not None:
             target_seconds = assignment.target_seconds - TRANSFER_FACTOR * upload_seconds
+        delta_limit = compute_delta_limit(assignment)
 
         def clip_result(result: TrainingResult) -> TrainingResult:
+            """It must not refer to `inputs`: that cycle would retain `base` until a full collection."""
             step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
-            noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
-            largest_rms = max(noise_rms + step_sum, compute_delta_limit(assignment))
+            largest_rms = max(min(delta_limit, result.largest_noise_rms) + step_sum, delta_limit)
             return clip_deltas(
                 self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
             )
@@ -308,8 +310,8 @@ class SiteTrainer:
                     assignment.directive
                 ),
             ),
-            anchors=select_anchor_models(anchors, base),
-            noise_limit=compute_delta_limit(assignment),
+            anchors=map(functools.partial(select_anchor_models, base=base), anchors),
+            noise_limit=delta_limit,
             target_time=time.monotonic() + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -223,21 +224,23 @@ class VersionStore(ModelStore):
     def get_model_path(self, record: VersionRecord) -> Path:
         return self._blobs.get_path(create_model_key(record.version, record.model_hash))
 
-    def load_anchors(self) -> dict[str, Model]:
-        """Return the anchor of each stale task, if the site still has it. Blocks."""
-        versions = self.installed.anchor_versions if self.installed else {}
-        models = {self.loaded.version: self.loaded.model} if self.loaded else {}
-        for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if versions else ():
-            if key.round_number in set(versions.values()) - models.keys() and (
-                data := self._blobs.get_blob(key)
-            ):
-                models[key.round_number] = parse_model(self.definition.layout, data)
-        specification = self.loaded.model.specification if self.loaded else None
-        return {
-            task: models[version]
-            for task, version in versions.items()
-            if version in models and models[version].specification == specification
-        }
+    def iterate_anchors(self) -> Iterator[dict[str, Model]]:
+        """Read one version at a time, and yield it for each stale task whose anchor it is. Blocks."""
+        versions, loaded = self.installed.anchor_versions if self.installed else {}, self.loaded
+        assert loaded is not None
+
+        def load_anchor(version: int) -> dict[str, Model]:
+            model = loaded.model if version == loaded.version else self._read_model(version)
+            if model is None or model.specification != loaded.model.specification:
+                return {}
+            return {task: model for task in versions if versions[task] == version}
+
+        return map(load_anchor, sorted(set(versions.values())))
+
+    def _read_model(self, version: int) -> Model | None:
+        keys = (key for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if key.round_number == version)
+        data = next(filter(None, map(self._blobs.get_blob, keys)), None)
+        return None if data is None else parse_model(self.definition.layout, data)
 
     def _set_installed(self, installed: InstalledVersion | None) -> None:
         self.installed = installed
