@@ -79,7 +79,7 @@ def _apply_row_budgets(federation: BenchmarkFederation, seconds_per_row: float) 
         )
 
     def select_at_speed(budget: RowBudget, *arguments: Any, **options: Any) -> object:
-        vars(budget)["_seconds_per_row"] = [seconds_per_row]
+        vars(budget).update(_seconds_per_row=[seconds_per_row], _fixed_seconds=[])
         return select_limits(budget, *arguments, **options)
 
     with (

@@ -119,9 +119,9 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
     budget, settings = RowBudget(), TrainingSettings()
     assert budget.select_limits(0, settings, 4096) == RowLimits()
     budget._seconds_per_row.extend([1 / 1024, 1.0])
-    assert [budget.select_limits(seconds, settings, 4096) for seconds in (7.75, 5.5, 3.5, -1)] == [
+    assert [budget.select_limits(seconds, settings, 4096) for seconds in (8, 5.5, 4.375, -1)] == [
         RowLimits(1, 128),
-        RowLimits(1, 64),
+        RowLimits(0.90625, 64),
         RowLimits(0.625, 64),
         RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 64),
     ]
@@ -130,11 +130,38 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
 def test_the_heads_sample_and_the_validation_rows_can_overlap_the_upload_but_no_step_can():
     budget, settings = RowBudget(), TrainingSettings()
     budget._seconds_per_row.append(1 / 960)
-    for overlap_seconds, batch_size in ((0, 64), (2, 96), (3, 128), (9, 128)):
+    for overlap_seconds, fraction, batch_size in (
+        (0.5, 0.75, 64),
+        (1, 1, 64),
+        (2, 1, 96),
+        (3, 1, 128),
+        (9, 1, 128),
+    ):
         limits = budget.select_limits(
             4, settings, 1920, validation_row_count=960, overlap_seconds=overlap_seconds
         )
-        assert limits == RowLimits(1, pytest.approx(batch_size))
+        assert limits == RowLimits(pytest.approx(fraction), batch_size)
+
+
+def test_the_timed_fixed_work_replaces_the_validation_rows():
+    budget, settings = RowBudget(), TrainingSettings()
+    budget._seconds_per_row.append(1 / 1024)
+    budget._fixed_seconds.extend([2.0, 50.0, 1.0])
+    assert budget.select_limits(7, settings, 2048, validation_row_count=9999) == RowLimits(1, 96)
+
+
+@pytest.mark.parametrize("limit", [64, 96])
+def test_a_limited_batch_includes_the_rows_of_the_subject_minimum(limit):
+    dataset = create_dataset(4000)
+    batches = RowSampler(dataset).draw_batches(
+        dict.fromkeys(dataset.labels, 1.0),
+        np.random.default_rng(0),
+        step_count=10,
+        minimum_batch_size=32,
+        minimum_subject_count=11,
+        batch_size_limit=limit,
+    )
+    assert [len(step) for step in batches.steps] == [limit] * 10
 
 
 def test_a_reduced_head_sample_keeps_the_rare_class_and_the_prevalence():

@@ -84,7 +84,8 @@ def train_locally(
             send_delta(result)
         if not context.class_minimum:
             samples = split_head_sample(context, sample, cache.embed_rows(sample.rows), limits.head_fraction)
-    add_other_terms(context)
+    with row_budget.measure_fixed_work():
+        add_other_terms(context)
     for index, (name, rows) in enumerate(samples.items()):
         add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
         if context.minimum_subject_count:

@@ -6,7 +6,9 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
+from statistics import median_low
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -18,8 +20,8 @@ MINIMUM_HEAD_ROW_COUNT = 1024
 """No budget limits the heads' sample to fewer rows."""
 _TRAINING_ROW_COST = 3
 """A row of a local step takes about as long as the embeddings of this many rows."""
-_OVERRUN_FACTOR = 1.25
-"""The heads' sample shrinks only to stay within this multiple of the time, because rare tasks need it."""
+_BATCH_SIZE_MULTIPLE = 32
+"""The wide block's kernel pads a batch to this."""
 _RECENT_ROUND_COUNT = 3
 PROBE_ROW_COUNT = 256
 
@@ -35,6 +37,8 @@ class RowBudget:
 
     def __init__(self) -> None:
         self._seconds_per_row: deque[float] = deque(maxlen=_RECENT_ROUND_COUNT)
+        self._fixed_seconds: deque[float] = deque(maxlen=_RECENT_ROUND_COUNT)
+        """Both are read as medians, because a process can stall."""
 
     @contextlib.contextmanager
     def measure_speed(self, module: nn.Module) -> Iterator[None]:
@@ -48,9 +52,16 @@ class RowBudget:
             yield
         self._seconds_per_row.append((time.monotonic() - start_time) / sum(row_counts))
 
+    @contextlib.contextmanager
+    def measure_fixed_work(self) -> Iterator[None]:
+        """Time the part of a round that no limit shortens, such as the validation."""
+        start_time = time.monotonic()
+        yield
+        self._fixed_seconds.append(time.monotonic() - start_time)
+
     def needs_probe(self, head_row_count: float) -> bool:
-        """Return whether a large site must first time `PROBE_ROW_COUNT` rows, as after its start."""
-        return not self._seconds_per_row and head_row_count > MINIMUM_HEAD_ROW_COUNT
+        """Return whether the site must first time `PROBE_ROW_COUNT` rows, as after its start."""
+        return not self._seconds_per_row and head_row_count > PROBE_ROW_COUNT
 
     def select_limits(
         self,
@@ -61,16 +72,20 @@ class RowBudget:
         validation_row_count: int = 0,
         overlap_seconds: float = 0.0,
     ) -> RowLimits:
-        """The steps must end within `seconds`, and the other rows at most `overlap_seconds` later."""
+        """The steps must end within `seconds`, and the rest of the round at most `overlap_seconds` later.
+
+        `validation_row_count` stands for the fixed work until that has been timed.
+        """
         if not self._seconds_per_row:
             return RowLimits()
-        speed = 1 / min(self._seconds_per_row)  # The fastest recent one, because a process can stall.
-        row_limit = speed * (seconds + overlap_seconds)
+        speed = 1 / median_low(self._seconds_per_row)
+        fixed_row_count = speed * median_low(self._fixed_seconds or [validation_row_count / speed])
+        row_limit = speed * (seconds + overlap_seconds) - fixed_row_count
         batch_cost = _TRAINING_ROW_COST * max(settings.step_count, 1)
         minimum_size = MINIMUM_BATCH_FACTOR * settings.batch_size
-        head_row_limit = _OVERRUN_FACTOR * row_limit - validation_row_count - batch_cost * minimum_size
-        step_row_limit = min(speed * seconds, row_limit - validation_row_count - head_row_count)
+        head_row_limit = max(row_limit - batch_cost * minimum_size, MINIMUM_HEAD_ROW_COUNT)
+        batch_size = min(speed * seconds, row_limit - head_row_count) / batch_cost
         return RowLimits(
-            head_fraction=min(max(head_row_limit, MINIMUM_HEAD_ROW_COUNT) / head_row_count, 1.0),
-            batch_size=max(step_row_limit / batch_cost, minimum_size),
+            head_fraction=min(head_row_limit / head_row_count, 1.0),
+            batch_size=max(_BATCH_SIZE_MULTIPLE * np.floor(batch_size / _BATCH_SIZE_MULTIPLE), minimum_size),
         )

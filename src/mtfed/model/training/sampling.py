@@ -201,7 +201,10 @@ class RowSampler:
         minimum_subject_count: int,
         batch_size_limit: float = math.inf,
     ) -> Batches:
-        """Draw the rows of all steps, in proportion to their weight in the loss."""
+        """Draw the rows of all steps, in proportion to their weight in the loss.
+
+        `batch_size_limit` also counts the rows that the subject minimum adds.
+        """
         total_weight = math.fsum(loss_weights.values()) or 1.0
         shares = {
             task: max(weight / total_weight, _MINIMUM_TASK_SHARE) for task, weight in loss_weights.items()
@@ -212,13 +215,15 @@ class RowSampler:
             for first, second in itertools.product(shares, repeat=2)
         )
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
-        batch_size = int(min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size, batch_size_limit))
+        batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
         requirements = [
             (label_class, min(minimum_subject_count, label_class.subject_count))
             for task in (loss_weights if minimum_subject_count else ())
             for label_class in self.classes[task]
         ]
-        sample = self._draw_sample(shares, requirements, step_count * batch_size, generator)
+        draw_limit = step_count * batch_size_limit - sum(count for _, count in requirements)
+        draw_count = int(min(step_count * batch_size, max(draw_limit, step_count * minimum_batch_size)))
+        sample = self._draw_sample(shares, requirements, draw_count, generator)
         subject_ids, required_draw_counts = self.dataset.subject_ids[sample.rows], []
         for label_class, count in requirements:
             draws = np.flatnonzero(label_class.contains_rows(sample.rows))

@@ -250,6 +250,7 @@ class SiteTrainer:
         from mtfed.model.training.local_round import LocalRound
         from mtfed.model.training.optimizer import compute_largest_step_sum
 
+        start_time = time.monotonic()
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         output_assignment = msgspec.structs.replace(
             assignment, directive=self._splitter.split_directive(assignment.directive)
@@ -312,7 +313,7 @@ class SiteTrainer:
             ),
             anchors=map(functools.partial(select_anchor_models, base=base), anchors),
             noise_limit=delta_limit,
-            target_time=time.monotonic() + target_seconds,
+            target_time=start_time + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
             send_delta=send_delta
