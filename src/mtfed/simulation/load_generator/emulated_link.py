@@ -43,6 +43,8 @@ class ShapedEgress(UnloggedEgress):
         self._downlink = _Direction(link.downlink_kilobits_per_second)
         self._delay_seconds = link.round_trip_milliseconds / 2000
         self._timings = timings
+        self.response_sent_at: dict[str, float] = {}
+        """By path, the monotonic time at which the last response entered the link."""
 
     async def drop_connections(self) -> None:
         await self._close_sessions()
@@ -55,10 +57,9 @@ class ShapedEgress(UnloggedEgress):
             _HEADER_SIZE + len(encode(request)), delay_seconds=delay_seconds
         )
         response = await super().call_endpoint(url, endpoint, request, timeout_seconds=timeout_seconds)
-        link_seconds += await self._downlink.transmit_bytes(
-            len(encode(response)), delay_seconds=delay_seconds
-        )
-        self._record_timing(endpoint.path.rpartition("/")[2], started_at, link_seconds)
+        seconds = await self._downlink.transmit_bytes(len(encode(response)), delay_seconds=delay_seconds)
+        self._record_timing(endpoint.path.rpartition("/")[2], started_at, link_seconds + seconds)
+        self.response_sent_at[endpoint.path] = time.monotonic() - seconds
         return response
 
     async def download_artifact(

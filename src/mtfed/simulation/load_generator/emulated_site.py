@@ -109,16 +109,15 @@ class _EmulatedSite:
             assignment = response.assignment
             is_current = time.monotonic() - response_time < ASSIGNMENT_LIFETIME_SECONDS
             if assignment and is_current and assignment.round_number <= self._arguments.workload.last_round:
+                sent_at = cast(ShapedEgress, self._client.egress).response_sent_at[site_api.POLL.path]
+                deadline = sent_at + assignment.seconds_remaining
                 if assignment.round_number == self._site.crash_round:
                     await self._remain_silent(assignment.round_number)
                 elif self._is_crashing_key_holder(assignment):
-                    await self._train_round(assignment, response_time + assignment.seconds_remaining)
+                    await self._train_round(assignment, deadline)
                     return
                 else:
-                    payload = await self._train_round(
-                        assignment, response_time + assignment.seconds_remaining
-                    )
-                    await self._upload_payload(assignment, payload)
+                    await self._upload_payload(assignment, await self._train_round(assignment, deadline))
                 handled_round = assignment.round_number
         if self._manifest_download is not None:
             await self._manifest_download

@@ -6,6 +6,7 @@ report = summarize_runs([run])
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -126,11 +127,22 @@ async def _invite_sites(
 
 
 def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
-    """Return the sites of each process."""
-    emulated = [invited for invited in sites if not invited.site.is_real]
-    process_count = min(-(-len(emulated) // _MINIMUM_SITES_PER_PROCESS), count_usable_cpus())
-    real_groups = [[invited] for invited in sites if invited.site.is_real]
-    return real_groups + [emulated[index::process_count] for index in range(process_count)]
+    """Return the sites of each process.
+
+    The key holders are among the fastest sites, and must not wait for the GIL behind the others' uploads.
+    """
+    groups = [[invited] for invited in sites if invited.site.is_real]
+    rates = {item.site.site_id: item.site.link.uplink_kilobits_per_second or math.inf for item in sites}
+    highest_rate = max(rates.values(), default=0)
+    for is_fastest in (True, False):
+        emulated = [
+            invited
+            for invited in sites
+            if not invited.site.is_real and (rates[invited.site.site_id] == highest_rate) is is_fastest
+        ]
+        process_count = min(-(-len(emulated) // _MINIMUM_SITES_PER_PROCESS), count_usable_cpus())
+        groups += (emulated[index::process_count] for index in range(process_count))
+    return groups
 
 
 async def _wait_for_rounds(

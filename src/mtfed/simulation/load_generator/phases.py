@@ -32,6 +32,8 @@ def format_phases(runs: Sequence[LoadRun], *, first_round: int) -> Iterator[str]
             if (step_times := times[step, item.round_number])
         ]
         parts.append(f"seal {item.training_to_seal_seconds:.1f} commit {item.training_to_commit_seconds:.1f}")
+        if open_times := times[Failpoint.OPEN_WRITTEN, item.round_number + 1]:
+            parts.append(f"open {min(open_times) - origin:.1f}")
         parts += (
             f"{start:.1f}-{start + request.link_seconds + request.wait_seconds:.1f}"
             f"@{(rates[request.site_id] or 0) / 1000:g}"
