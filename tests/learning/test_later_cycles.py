@@ -295,7 +295,6 @@ def test_a_promotion_waits_for_the_quorum_of_every_head_that_it_changes(tmp_path
 
 
 def test_a_forgetting_cycle_gives_the_same_model_whatever_the_revoked_sites_data(tmp_path):
-    """Each site's noise depends on the base version's hash, so the second run repeats the first's hashes."""
     models = []
     for seed in (3, 4):
         federation = create_sites(tmp_path, subject_count=300)
@@ -305,12 +304,6 @@ def test_a_forgetting_cycle_gives_the_same_model_whatever_the_revoked_sites_data
         del federation.label_counts["site-3"]
         federation.apply_settings(federation.manifest.settings)
         federation.forgetting_count += 1
-        trainers = federation._trainers
-        for trainer in trainers.values():
-            run_round = trainer.run_round
-            trainer.run_round = lambda base, assignment, run_round=run_round, **options: run_round(
-                base, replace(assignment, base_model_hash="0" * 64), **options
-            )
         incumbent_hash = hash_served_model(federation)
         assert run_challenger(federation).outcome == "promoted"
         assert federation.manifest.is_forgetting

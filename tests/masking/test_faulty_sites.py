@@ -13,7 +13,7 @@ from mtfed.masking.shares import create_share
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.optimizer import LocalOptimizer
 from mtfed.model.training.trainer import LocalTrainer
-from mtfed.protocol.base import decode, encode, hash_bytes
+from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
@@ -37,17 +37,7 @@ def federation(request, tmp_path):
 
 @pytest.mark.parametrize("policy", [UNPROTECTED_POLICY, None], ids=["unprotected", "default"])
 @pytest.mark.parametrize("part", ["encoder", "gradient", "deltas", "all"])
-def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, policy, tmp_path, monkeypatch):
-    if policy is None:
-        # The model's hash keys a site's rows and noise. Without it both federations draw the same ones.
-        train_round = LocalTrainer.train_round
-        monkeypatch.setattr(
-            LocalTrainer,
-            "train_round",
-            lambda trainer, inputs: train_round(
-                trainer, dataclasses.replace(inputs, base_model_hash=hash_bytes(b""))
-            ),
-        )
+def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, policy, tmp_path):
     sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
     faulty, correct = (create_federation(tmp_path, sites, policy=policy) for _ in range(2))
     for _ in range(12):

@@ -49,3 +49,14 @@ def test_one_more_training_subject_redraws_the_shared_noise_of_a_report(train_ro
     smaller = dataclasses.replace(dataset, training=dataset.training.select_rows(slice(99)))
     first, second = (train_round(item).tasks["level"]["validation"] for item in (dataset, smaller))
     assert first["loss_sum"] != second["loss_sum"]
+
+
+@pytest.mark.parametrize("has_paired_noise", [False, True])
+def test_only_a_simulation_draws_the_same_noise_for_another_base_model(tmp_path, has_paired_noise):
+    definition, model = define_federation(tmp_path)
+    inputs = create_round(model, create_directive(["level"]), has_paired_noise=has_paired_noise)
+    first, second = (
+        create_trainer(definition, create_site_dataset(100), minimum_subject_count=11).train_round(item)
+        for item in (inputs, dataclasses.replace(inputs, base_model_hash="0" * 64))
+    )
+    assert list(map(np.array_equal, list_parts(first), list_parts(second))) == [has_paired_noise] * 3

@@ -37,7 +37,7 @@ class LocalRound:
     subspace: Subspace | None
     """None in a validation round."""
     has_paired_noise: bool = True
-    """Whether the noise is independent of the values that it covers, so that two simulations can share it."""
+    """Whether the noise is independent of the model and the data, so that two simulations can share it."""
     is_masked: bool = False
     """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
     anchors: Iterable[Mapping[str, Model]] = ()
@@ -106,7 +106,9 @@ class RoundContext:
         round_number = str(self.inputs.round_number)
         if self.has_budget:
             return derive_key(self.secret_seed, "private training", round_number)
-        return derive_key(self.secret_seed, "training", round_number, self.inputs.base_model_hash)
+        # The hash would make two simulations that differ in one bit, as on two CPUs, draw different noise.
+        model_hash = "" if self.inputs.has_paired_noise else self.inputs.base_model_hash
+        return derive_key(self.secret_seed, "training", round_number, model_hash)
 
     @property
     def class_minimum(self) -> int:
