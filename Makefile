@@ -1,4 +1,4 @@
-# `make demo`, `make test` and `make lint` create .venv first. PYTHON is version 3.11 or newer.
+# Every target creates .venv first. PYTHON is version 3.11 or newer.
 PYTHON ?= python3
 # The tests and the documented figures use this release. An installed CPU build of it is kept.
 TORCH ?= torch==2.13.0
@@ -7,6 +7,7 @@ PYTHON_CHECK := -c "import sys; sys.exit(sys.version_info < (3, 11))"
 CHROMIUM := $(or $(MTFED_CHROMIUM),$(shell command -v chromium))
 FIREFOX := $(or $(MTFED_FIREFOX),$(shell command -v firefox))
 MARKERS := $(if $(CHROMIUM),$(if $(FIREFOX),,not firefox),not browser)
+PYTEST := $(BIN)/pytest --numprocesses=auto --maxprocesses=32 --dist=worksteal
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
 .PHONY: demo test test-fast coverage lint setup
@@ -17,11 +18,11 @@ demo: setup
 test: setup
 	$(if $(CHROMIUM),,@echo "No chromium on PATH or at MTFED_CHROMIUM: the dashboard's browser tests do not run.")
 	$(if $(FIREFOX),,@echo "No firefox on PATH or at MTFED_FIREFOX: the dashboard's Firefox tests do not run.")
-	@$(BIN)/python -m compileall -q -j 0 src
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
+	@$(BIN)/python -m compileall -q -j 0 src  # With PYTHONDONTWRITEBYTECODE, every process would compile it.
+	$(PYTEST) -m "$(MARKERS)" $(PYTEST_OPTIONS)
 
 test-fast: setup
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal -m "not slow and not browser" $(PYTEST_OPTIONS)
+	$(PYTEST) -m "not slow and not browser" $(PYTEST_OPTIONS)
 
 coverage: override PYTEST_OPTIONS += --cov --cov-report=term --cov-report=html
 coverage: test

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 from asyncio.selector_events import BaseSelectorEventLoop
 
 import msgspec
@@ -16,8 +17,8 @@ from tests.support.models import MIXED_TASKS, train_exports, write_mixed_cohort
 
 
 def pytest_xdist_auto_num_workers():
-    """The default ignores the CPU affinity."""
-    return count_usable_cpus()
+    """The spare CPUs are for the tests' clusters, whose timeouts assume that a process gets to run."""
+    return math.ceil(0.75 * count_usable_cpus())
 
 
 @pytest.fixture(scope="session", autouse=True)
