@@ -38,6 +38,7 @@ from mtfed.storage.files import raise_open_file_limit
 TIMEOUT_SECONDS = 300.0
 _POLL_INTERVAL_SECONDS = 0.05
 _ROUND_POLL_INTERVAL_SECONDS = 0.2
+_SHARING_MODULE = "mtfed.simulation.processes.shared_models"
 _SITES_PER_ENROLLMENT_PROCESS = 8
 
 
@@ -79,7 +80,8 @@ class LocalCluster:
             [REPLICA_MODULE, *options.replica_modules], log_path=directory / "replica-fork-server.log"
         )
         self._site_launcher = Launcher(
-            [SITE_MODULE, *options.site_modules], log_path=directory / "site-fork-server.log"
+            [SITE_MODULE, *[_SHARING_MODULE] * options.shares_models, *options.site_modules],
+            log_path=directory / "site-fork-server.log",
         )
 
     @property

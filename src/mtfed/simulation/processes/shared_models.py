@@ -14,18 +14,25 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import torch
 
 from mtfed import codec
 from mtfed.codec import buffers, step
+from mtfed.codec.subspace import select_shapes
+from mtfed.model.encoders.batches import Batch
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.random_rows import create_random_rows
+from mtfed.model.training.optimizer import LocalOptimizer
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.definition import Layout
+from mtfed.protocol.definition import FeatureSpec, Layout, Subspace
 from mtfed.runtime.allocator import release_free_memory
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS, Control
 from mtfed.site.rounds.training import SiteTrainer
 from mtfed.storage.blobs import BlobStore
 
+_WARM_UP_CODE_COUNT = 8
 _RETAINED_FILE_COUNT = 4
 """A site that needs an older model computes it again."""
 
@@ -112,3 +119,19 @@ def _delete_oldest_files(paths: Iterable[Path]) -> None:
 def _release_memory() -> None:
     buffers._spare_buffers.clear()  # noqa: SLF001
     release_free_memory()
+
+
+def prepare_fork() -> None:
+    """Load the kernels of "40m" and take a step, so that the sites share what a first round allocates."""
+    features = [FeatureSpec(code=str(index), mean=1.0, std=1.0) for index in range(_WARM_UP_CODE_COUNT)]
+    encoder = Encoder("40m", features)
+    encoder.controls.compile_kernels(encoder.device)
+    subspace = Subspace(shapes=select_shapes(encoder.layout, code_count=len(features), value_count=0))
+    batch, values = (
+        Batch.from_dense(create_random_rows(len(features))),
+        np.zeros(encoder.layout.parameter_count, np.float32),
+    )
+    with encoder.use_fast_kernels(), encoder.bind_subspace(values, subspace):
+        optimizer = LocalOptimizer(encoder, subspace, batch, learning_rate=1.0, subject_count=len(batch))
+        torch.autograd.backward(encoder.embed(batch).sum())
+        optimizer.apply_gradients(1.0)
