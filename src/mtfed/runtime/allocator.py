@@ -13,6 +13,12 @@ def release_free_memory() -> None:
         _C_LIBRARY.malloc_trim(0)
 
 
+def use_one_heap() -> None:
+    """Let `release_free_memory` work fully: it skips the end of another thread's heap. Call it first."""
+    if _IS_GLIBC:
+        _C_LIBRARY.mallopt(_M_ARENA_MAX, 1)
+
+
 def reuse_large_buffers() -> None:
     """Serve update-sized buffers from two heaps that all threads share, without a page fault for each.
 

@@ -26,7 +26,7 @@ from mtfed.model.training.optimizer import LocalOptimizer
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import FeatureSpec, Layout, Subspace
-from mtfed.runtime.allocator import release_free_memory
+from mtfed.runtime.allocator import release_free_memory, use_one_heap
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS, Control
 from mtfed.site.rounds.training import SiteTrainer
@@ -42,7 +42,7 @@ def share_models(control: Control, report_progress: Callable[[], None]) -> None:
     directory = Path(control.directory).parent.with_name("shared-models")
     (directory / "locks").mkdir(parents=True, exist_ok=True)
     apply_change, create_initial_model = step._apply_change, codec.create_initial_model  # noqa: SLF001
-    put_blob, run_round = BlobStore.put_blob, SiteTrainer.run_round
+    put_blob, run_round, encode_result = BlobStore.put_blob, SiteTrainer.run_round, SiteTrainer.encode_result
 
     @contextlib.contextmanager
     def hold_lock(name: str) -> Iterator[None]:
@@ -80,6 +80,11 @@ def share_models(control: Control, report_progress: Callable[[], None]) -> None:
                 path.hardlink_to(store.get_path(key))
                 _delete_oldest_files(directory.glob("*.snapshot"))
 
+    def encode_and_release(*arguments: Any, **options: Any) -> bytes:
+        payload = encode_result(*arguments, **options)
+        _release_memory()
+        return payload
+
     def train_in_slot(*arguments: Any, **options: Any) -> Any:
         with hold_lock(f"slot-{zlib.crc32(control.name.encode()) % count_usable_cpus()}"):
             try:
@@ -92,6 +97,7 @@ def share_models(control: Control, report_progress: Callable[[], None]) -> None:
         (codec, "create_initial_model", create_shared_model),
         (BlobStore, "put_blob", link_blob),
         (SiteTrainer, "run_round", train_in_slot),
+        (SiteTrainer, "encode_result", encode_and_release),
     ):
         setattr(owner, name, replacement)
 
@@ -123,6 +129,7 @@ def _release_memory() -> None:
 
 def prepare_fork() -> None:
     """Load the kernels of "40m" and take a step, so that the sites share what a first round allocates."""
+    use_one_heap()
     features = [FeatureSpec(code=str(index), mean=1.0, std=1.0) for index in range(_WARM_UP_CODE_COUNT)]
     encoder = Encoder("40m", features)
     encoder.controls.compile_kernels(encoder.device)
