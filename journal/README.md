@@ -74,6 +74,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [additive-code](additive-code.md) | Updates that add as integers, in a hashed subspace |
 | | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
 | | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
+| | [where-the-time-goes](where-the-time-goes.md) | The phases, the tail and the limit of a round with 240 real sites |
 | | [fast-round](fast-round.md) | Halving the round at continuous pace |
 | | [flower-and-flare](flower-and-flare.md) | The method and all runs of the comparison |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |

@@ -5,3 +5,45 @@
 On one machine, 26 real "40m" sites need a core each, so 240 cannot be timed there. With 240 sites, is a round bound by the
 sites' computing, by the 1 Mbps links, by the coordinator, or by waiting for the last sites? The smallest cluster that answers
 it has a core for each site, and three replicas.
+
+## 240 sites at 69a65f98
+
+One run of `benchmarks.time_to_target` on the new cohort `hospital` 301: real "40m" sites with default settings at continuous pace, 60% at 1 Mbps, 30% at 10
+and 10% at 100, a crash in every round, and the leader's loss in round 4. Thirty virtual machines held 8 sites each, one to a core, and three held a replica each, 40 ms apart.
+All had AMD EPYC cores of family 25 with AVX-512 BF16. A float32 matrix product ran at 52 to 100 GFLOP/s on them, 87 at the median. The tables cover the first 12 rounds.
+
+| | Measured | Limit (calculated) | How the limit is counted |
+|---|---|---|---|
+| Time to target | **105 s**, at version 8 | 55 s | The same 8 rounds |
+| Median round | **13.1 s** | 6.9 s | The sum of the next four |
+| Download at 1 Mbps: median / slowest 1% | 3.8 / 4.4 s | 3.6 s | A step of 430 kB at 120 kB/s of TCP payload |
+| Training at 1 Mbps: median / slowest 1% | 1.8 / 5.4 s | 0.3 s | 250 rows, 6 operations per row and parameter, 200 GFLOP/s in bfloat16 |
+| Upload at 1 Mbps after the training: median / slowest 1% | 3.0 / 3.5 s | 2.7 s | An update of 318 kB |
+| Last receipt to commit | 0.7 s | 0.3 s | Six round trips of 40 ms, and one pass over 160 MB |
+
+| Seconds since the previous commit, in the median round | Half of the sites | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Step downloaded | 3.7 | 3.9 | 5.5 | 1.6 |
+| Step applied, and assignment read | 4.2 | 4.4 | 5.9 | 1.5 |
+| Trained | 5.6 | 7.1 | 10.7 | 3.6 |
+| Receipt received | 8.6 | 9.8 | 12.5 | 2.7 |
+| Committed | | | 13.2 | |
+
+| Until 90% have a receipt | Computing | Disk | Sending | Receiving | Waiting for a reply | Waiting for other sites |
+|---|---|---|---|---|---|---|
+| 1 Mbps | 24% | 0% | 23% | 33% | 12% | 7% |
+| 10 Mbps | 30% | 0% | 1% | 3% | 9% | 56% |
+| All sites | 26% | 0% | 14% | 21% | 11% | 27% |
+
+Each site's CPU time, thread states and link bytes are sampled every 0.1 s. Where activities overlap, the first column counts. Each replica used 0.5 to 0.6 of its 8 cores.
+
+| Why the last site was last | Rounds, of 12 |
+|---|---|
+| More work and a slower core, at 1 Mbps: three sites of one machine, with up to 1,395 labels (the median site has 246) and 61 to 87 GFLOP/s, trained for 4.5 to 7.3 s | 10 |
+| A fault: the round waited 13.7 s for a site that had crashed with a stored update, and once for a restarted site that caught up at 1 Mbps | 2 |
+
+The round is within twice its limit, but that limit is above the goal of 5.5 s. So the sites need less to do, in this order:
+
+1. **Bytes.** They are 6.3 s of the 6.9. The step is larger than the update, although the target time assumes half. With 26 sites, training had seemed to dominate; that was a CPU without bfloat16.
+2. **The tail of 2.7 s.** The row budget did not make the sites end together.
+3. **Requests**, 1.2 s of waiting for replies at 1 Mbps.
