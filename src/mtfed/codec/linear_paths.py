@@ -5,6 +5,7 @@ and the limit of the output's magnitude. Only the first row predicts.
 `mtfed.learning.linear_path` trains with the others.
 """
 
+import math
 from collections.abc import Iterator, Mapping
 from typing import Annotated
 
@@ -13,7 +14,7 @@ from msgspec import Meta
 
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite
-from mtfed.protocol.base import Buffer, Count, Name, Struct
+from mtfed.protocol.base import Buffer, Name, Struct
 from mtfed.protocol.errors import FormatError
 
 FILTER_COUNT = 7
@@ -22,7 +23,7 @@ WEIGHT_INDEXES = slice(BIAS_INDEX)
 
 
 class _Header(Struct, frozen=True, kw_only=True):
-    code_count: Count
+    code_count: Annotated[int, Meta(ge=0, le=4096)]
     row_counts: dict[Name, Annotated[int, Meta(ge=0, le=256)]]
 
 
@@ -35,23 +36,31 @@ def count_codes(path: Vector) -> int:
     return int(path.shape[-1]) // FILTER_COUNT
 
 
-def encode_paths(paths: Mapping[str, Vector]) -> Iterator[Buffer]:
-    """Yield the bytes of `paths`. Raise `FormatError` for a wrong shape or a non-finite value."""
+def encode_path_header(paths: Mapping[str, Vector]) -> bytes:
+    """Encode the shapes of `paths`. Raise `FormatError` for a wrong shape or a non-finite value."""
     code_count = max(map(count_codes, paths.values()), default=0)
     row_counts = {task: len(paths[task]) for task in sorted(paths)}
-    yield encode_header(_Header(code_count=code_count, row_counts=row_counts))
     for task, row_count in row_counts.items():
         if paths[task].shape != (shape := create_path(row_count, code_count).shape):
             raise FormatError(f"linear path {task!r} has shape {paths[task].shape}, expected {shape}")
         check_finite(paths[task].ravel(), f"linear path {task!r}")
+    return encode_header(_Header(code_count=code_count, row_counts=row_counts))
+
+
+def read_path_shapes(reader: Reader) -> dict[str, tuple[int, int]]:
+    header = reader.read_header(_Header)
+    return {task: (count, FILTER_COUNT * header.code_count + 2) for task, count in header.row_counts.items()}
+
+
+def encode_paths(paths: Mapping[str, Vector]) -> Iterator[Buffer]:
+    yield encode_path_header(paths)
+    for task in sorted(paths):
         yield paths[task].astype("<f4").tobytes()
 
 
 def read_paths(reader: Reader) -> dict[str, Vector]:
     """Return a copy of each task's path."""
-    header = reader.read_header(_Header)
-    size = FILTER_COUNT * header.code_count + 2
+    shapes = read_path_shapes(reader)
     return {
-        task: reader.read_floats(row_count * size).reshape(row_count, size).copy()
-        for task, row_count in header.row_counts.items()
+        task: reader.read_floats(math.prod(shape)).reshape(shape).copy() for task, shape in shapes.items()
     }

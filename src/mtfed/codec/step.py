@@ -18,7 +18,6 @@ from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite, convert_vector
 from mtfed.codec.heads import OutputCounts, encode_heads, list_output_counts, read_heads
 from mtfed.codec.kernels import sum_squares
-from mtfed.codec.linear_paths import encode_paths, read_paths
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
     Migration,
@@ -29,6 +28,7 @@ from mtfed.codec.migration import (
     migrate_paths,
     parse_migration,
 )
+from mtfed.codec.path_changes import encode_path_changes, read_path_changes
 from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.snapshot import Model, get_head, hash_model
 from mtfed.codec.subspace import add_coefficients, reduce_layout
@@ -108,16 +108,23 @@ def encode_step(
 
 
 def amend_step(
-    layout: Layout, step: bytes, *, heads: Mapping[str, Vector], linear_paths: Mapping[str, Vector]
+    layout: Layout,
+    step: bytes,
+    *,
+    heads: Mapping[str, Vector],
+    linear_paths: Mapping[str, Vector],
+    parent_paths: Mapping[str, Vector] | None = None,
 ) -> bytes:
-    """Encode `step`, followed by the replacement of `heads` and `linear_paths`. The training heads stay."""
+    """Encode `step`, followed by the replacement of `heads` and `linear_paths`. The training heads stay.
+
+    With `parent_paths`, those of the model that the step applies to, the paths' changes are rounded.
+    """
     if not heads and not linear_paths:
         return step
     header = _StepHeader(tasks=tuple(sorted(heads)), output_counts=list_output_counts(heads))
     vectors = encode_heads(heads, layout.head_size, header.output_counts)
-    return b"".join(
-        [_AMENDED_STEP_PREAMBLE, encode_header(header), *vectors, *encode_paths(linear_paths), step]
-    )
+    paths = encode_path_changes(linear_paths, parent_paths, dither_seed=hash_bytes(step).encode())
+    return b"".join([_AMENDED_STEP_PREAMBLE, encode_header(header), *vectors, *paths, step])
 
 
 def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
@@ -147,7 +154,7 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
     header = reader.read_header(_StepHeader)
     heads, paths = (
         read_heads(reader, header.tasks, layout.head_size, header.output_counts),
-        read_paths(reader),
+        read_path_changes(reader, parent.linear_paths),
     )
     model = _apply_plain_step(layout, parent, reader.read_remainder(), thread_count)
     return dataclasses.replace(

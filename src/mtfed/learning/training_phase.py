@@ -112,7 +112,13 @@ class TrainingPhase:
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
         state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
         step = Step(
-            data=amend_step(sealed.definition.layout, data, heads={}, linear_paths=paths),
+            data=amend_step(
+                sealed.definition.layout,
+                data,
+                heads={},
+                linear_paths=paths,
+                parent_paths=sealed.parent.linear_paths,
+            ),
             optimizer_state=optimizer_state,
             changed_heads={get_task_name(output): head.lending_tasks for output, head in fresh_heads.items()},
         )
