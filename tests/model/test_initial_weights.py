@@ -8,7 +8,7 @@ from mtfed.protocol.configuration import FederationConfiguration, ModelConfigura
 from mtfed.protocol.learning import TaskSettings
 
 
-@pytest.mark.parametrize(("format_version", "expected_version"), [(1, 1), (2, 3), (3, 3), (4, 4)])
+@pytest.mark.parametrize(("format_version", "expected_version"), [(1, 1), (2, 3), (3, 3), (4, 5), (5, 5)])
 def test_an_export_of_a_builtin_encoder_initializes_the_same_architecture(
     tmp_path, format_version, expected_version
 ):

@@ -4,6 +4,7 @@ import pytest
 import torch
 
 from mtfed.data.features import BIRTH_CODE, CHANNEL_COUNT, LAST, LOG_COUNT, VALUE_LIMIT
+from mtfed.model.encoders.architectures import WideEncoder
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.series_basis import BASIS_SIZE, SeriesBasis
@@ -46,3 +47,20 @@ def test_only_a_code_with_a_quantity_has_rows_for_the_basis():
     ]
     row_counts = Encoder("small", features).module.code_rows.row_counts
     assert (row_counts - 6).tolist() == [BASIS_SIZE, 0, 0, BASIS_SIZE]
+
+
+def test_a_code_without_a_value_has_two_rows_in_40m_which_a_migration_pairs_by_their_filters():
+    features = [FeatureSpec(code="culture", mean=0.2, std=0.4, kind="flag"), FeatureSpec(code="diagnosis")]
+    compact, full = WideEncoder(features), WideEncoder(features, is_compact=False)
+    assert compact.code_rows.row_counts.tolist() == [6, 2]
+    pairs = full.code_rows.pair_rows(compact.code_rows, {0: 0, 1: 1})
+    assert pairs == [*((row, row) for row in range(6)), (10, 6), (11, 7)]
+    batch = Batch.from_dense(torch.rand(3, 2, CHANNEL_COUNT))
+    source_rows, target_rows = map(list, zip(*pairs, strict=True))
+    expected = full.compute_layer_inputs(batch)[:, source_rows]
+    torch.testing.assert_close(compact.compute_layer_inputs(batch)[:, target_rows], expected)
+
+
+def test_40m_reads_a_schema_in_which_no_code_has_a_value():
+    module = WideEncoder([FeatureSpec(code="diagnosis"), FeatureSpec(code="procedure")])
+    assert module.compute_layer_inputs(Batch.from_dense(torch.rand(3, 2, CHANNEL_COUNT))).shape == (3, 4)

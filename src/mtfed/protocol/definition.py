@@ -9,8 +9,8 @@ from msgspec.structs import asdict, replace
 
 from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, PositiveCount, PublicKey, Struct
 
-DefinitionVersion = Literal[1, 2, 3, 4]
-DEFINITION_VERSION: Final = 4
+DefinitionVersion = Literal[1, 2, 3, 4, 5]
+DEFINITION_VERSION: Final = 5
 BUILTIN_ENCODERS = ("small", "40m")
 
 FeatureKind = Literal["measurement", "score", "flag", "category", "occurrence"]

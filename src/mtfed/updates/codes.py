@@ -18,7 +18,8 @@ UPDATE_SIZE = 400_000
 CONTINUOUS_BUCKET_COUNT = 384
 """The limit at continuous pace. "40m" then sends a quarter of `UPDATE_SIZE`. See journal/fast-round.md."""
 STEP_BITS = 4.0
-"""The step's bits per coefficient."""
+CONTINUOUS_STEP_BITS = 2.0
+"""The step's bits per coefficient. The second is for a hashed encoder. See journal/round-bytes.md."""
 _GAIN_EXPONENT = 0.15
 
 
@@ -75,6 +76,7 @@ def select_downlink_bits(definition: Definition, settings: Settings, code: Uplin
     """Return the step's bits per coefficient."""
     bits = settings.codec.downlink_bits
     if bits is None or bits == 32:
-        return bits or STEP_BITS
+        is_limited = settings.pace == "continuous" and code.subspace.shapes
+        return bits or (CONTINUOUS_STEP_BITS if is_limited else STEP_BITS)
     value_count = reduce_layout(definition.layout, code.subspace).parameter_count
     return min(bits * (definition.layout.parameter_count / value_count), MAXIMUM_QUANTIZED_BITS)

@@ -4,10 +4,10 @@ from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import UplinkCode
 
-TRANSFER_FACTOR = 1.5
-"""A step has about half the size of an update."""
+TRANSFER_FACTOR = 1.4
+"""A step and an assignment have about 40% of the size of an update."""
 
-_TRAINING_SECONDS = 1.3
+_TRAINING_SECONDS = 1.2
 """What remains for the local steps at `_SLOW_BYTES_PER_SECOND`. The other work overlaps the upload."""
 _SLOW_BYTES_PER_SECOND = 100_000
 """The part of 1 Mbps that the encoder's coefficients get, beside the tasks' sums and the headers."""

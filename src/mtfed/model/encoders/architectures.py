@@ -54,6 +54,8 @@ FIXED_FILTERS: _Filters = (
     {LOG_COUNT: 0.7},
     {RECENCY: 0.35},
 )
+_OCCURRENCE_FILTERS = range(4, 6)
+"""The other fixed filters are zero for a code without a value."""
 _VERSION_1_FILTERS: _Filters = (
     {MEAN: 0.5, LAST: 0.25, MINIMUM: 0.125, MAXIMUM: 0.125},
     {LAST: 1.0, MEAN: -1.0},
@@ -103,7 +105,8 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     values. It is a fixed linear map plus a learned linear map and a small learned MLP, which can
     treat a missing bin differently from an average value. It maps a code without events to zeros.
     With `has_basis`, a code that has a quantity adds the values of `SeriesBasis`. The codes beyond the
-    primary ones pass through `mtfed.model.encoders.tail_layer` instead.
+    primary ones pass through `mtfed.model.encoders.tail_layer` instead. With `is_compact`, a code without a
+    value has rows only for `_OCCURRENCE_FILTERS`, because every row is in each update and each step.
     """
 
     preserves_parameters = can_freeze_codes = True
@@ -118,13 +121,20 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         filters: _Filters,
         active_code_count: float = math.inf,
         has_basis: bool = False,
+        is_compact: bool = False,
     ) -> None:
         super().__init__()
         is_primary = mark_first_codes(features, PRIMARY_LIMITS if has_basis else EARLIER_PRIMARY_LIMITS)
         has_curves = torch.tensor([has_basis and has_quantity(feature) for feature in features])
         row_counts = (len(filters) + BASIS_SIZE * has_curves) * torch.tensor(is_primary)
         tail_counts = torch.tensor([count_tail_rows(feature) for feature in features]) * (row_counts == 0)
-        self.code_rows, self.tail_rows = CodeRows(row_counts.tolist()), CodeRows(tail_counts.tolist())
+        full_row_count = int(row_counts.sum())
+        is_shifted = torch.tensor([is_compact and feature.mean is None for feature in features])
+        is_shifted &= row_counts == len(filters)
+        row_counts[is_shifted] = len(_OCCURRENCE_FILTERS)
+        self._is_shifted = is_shifted[row_counts > 0] if is_shifted.any() else None
+        self.code_rows = CodeRows(row_counts.tolist(), (_OCCURRENCE_FILTERS.start * is_shifted).tolist())
+        self.tail_rows = CodeRows(tail_counts.tolist())
         self._basis = (
             SeriesBasis(list(compress(features, is_primary))) if row_counts.max() > len(filters) else None
         )
@@ -142,6 +152,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
             "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
         )
         gain = math.sqrt(max(self.code_rows.code_count / active_code_count, 1))
+        gain *= math.sqrt(self.code_rows.row_count / full_row_count)
         self.input_weight = self._add_matrix("input_weight", self.code_rows.row_count, width, gain=gain)
         if self._basis:
             rows = has_curves.repeat_interleave(self.code_rows.row_counts).nonzero()[:, 0]
@@ -183,7 +194,12 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         channels = primary.dense_channels
         linear = channels @ (self.filter_weight + self._fixed_filter.to(channels.device))
         values = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
-        return torch.cat([values, self._basis.compute_values(primary)], 1) if self._basis else values
+        if self._is_shifted is not None:
+            is_shifted = self._is_shifted.to(values.device)[primary.codes, None]
+            values = values.roll(-_OCCURRENCE_FILTERS.start, 1).where(is_shifted, values)
+        if self._basis:
+            return torch.cat([values, self._basis.compute_values(primary)], 1)
+        return values[:, : int(self.code_rows.row_counts.max())]
 
     def _add_matrix(
         self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
@@ -256,7 +272,12 @@ class WideEncoder(BuiltinEncoder):
     adapted_names = ("gated_expansion", "gated_projection")
 
     def __init__(
-        self, features: Sequence[FeatureSpec], *, gate_count: int = _WIDE_GATE_COUNT, has_basis: bool = True
+        self,
+        features: Sequence[FeatureSpec],
+        *,
+        gate_count: int = _WIDE_GATE_COUNT,
+        has_basis: bool = True,
+        is_compact: bool = True,
     ) -> None:
         super().__init__(
             features,
@@ -264,6 +285,7 @@ class WideEncoder(BuiltinEncoder):
             filters=FIXED_FILTERS,
             active_code_count=_ACTIVE_CODE_COUNT,
             has_basis=has_basis,
+            is_compact=is_compact,
         )
         self.gated_expansion = self._add_tensor(
             "gated_expansion",
@@ -368,8 +390,10 @@ BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[Sequence[FeatureSpec]], Bu
     ("small", 2): partial(SmallEncoder, active_code_count=math.inf, has_basis=False),
     ("40m", 2): Version2LargeEncoder,
     ("small", 3): partial(SmallEncoder, has_basis=False),
-    ("40m", 3): partial(WideEncoder, has_basis=False),
+    ("40m", 3): partial(WideEncoder, has_basis=False, is_compact=False),
     ("small", 4): SmallEncoder,
-    ("40m", 4): WideEncoder,
+    ("40m", 4): partial(WideEncoder, is_compact=False),
+    ("small", 5): SmallEncoder,
+    ("40m", 5): WideEncoder,
 }
 """The keys are an encoder's name and the definition's format version."""

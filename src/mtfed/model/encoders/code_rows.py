@@ -15,29 +15,35 @@ _DENSE_FRACTION = 0.25
 
 
 class RowRanges:
-    """Code i has `row_counts[i]` consecutive rows of a matrix."""
+    """Code i has `row_counts[i]` consecutive rows of a matrix, for its values from `first_values[i]` on."""
 
-    def __init__(self, row_counts: Sequence[int]) -> None:
+    def __init__(self, row_counts: Sequence[int], first_values: Sequence[int] = ()) -> None:
+        self.first_values = list(first_values) or [0] * len(row_counts)
         self.row_counts = torch.tensor(row_counts, dtype=torch.int64)
         self.row_count = int(self.row_counts.sum())
         self.first_rows = self.row_counts.cumsum(0) - self.row_counts
 
     def pair_rows(self, target: "RowRanges", target_indexes: Mapping[int, int]) -> list[tuple[int, int]]:
         """Return the rows with one meaning here and in `target`, whose codes `target_indexes` gives."""
-        counts, target_counts = self.row_counts.tolist(), target.row_counts.tolist()
-        starts, target_starts = self.first_rows.tolist(), target.first_rows.tolist()
+        rows, target_rows = self.list_value_rows(), target.list_value_rows()
         return [
-            (starts[code] + offset, target_starts[target_code] + offset)
+            (row, target_rows[target_code][value])
             for code, target_code in sorted(target_indexes.items())
-            for offset in range(min(counts[code], target_counts[target_code]))
+            for value, row in rows[code].items()
+            if value in target_rows[target_code]
         ]
+
+    def list_value_rows(self) -> list[dict[int, int]]:
+        """Return, for each code, the row of each of its values."""
+        ranges = zip(self.first_rows.tolist(), self.row_counts.tolist(), self.first_values, strict=True)
+        return [dict(enumerate(range(start, start + count), value)) for start, count, value in ranges]
 
 
 class CodeRows(RowRanges):
     """The rows of a code multiply the first values of its entry. Codes without rows are skipped."""
 
-    def __init__(self, row_counts: Sequence[int]) -> None:
-        super().__init__(row_counts)
+    def __init__(self, row_counts: Sequence[int], first_values: Sequence[int] = ()) -> None:
+        super().__init__(row_counts, first_values)
         counts = self.row_counts
         self._is_uniform = bool((counts == counts[0]).all())
         self._has_rows = counts > 0
