@@ -47,3 +47,9 @@ The round is within twice its limit, but that limit is above the goal of 5.5 s. 
 1. **Bytes.** They are 6.3 s of the 6.9. The step is larger than the update, although the target time assumes half. With 26 sites, training had seemed to dominate; that was a CPU without bfloat16.
 2. **The tail of 2.7 s.** The row budget did not make the sites end together.
 3. **Requests**, 1.2 s of waiting for replies at 1 Mbps.
+
+## 10 million stays
+
+The question for separate machines: with 240 sites, 10 million stays and 50,000 codes, which need 130 GB of disk and 500 GB of memory, does every task come within .02 of
+pooled boosting in 15 minutes, and what do sites of up to 950,000 stays do to the round? The smallest cluster has a core for each site, a machine for each of the 8 largest, and the replicas.
+Four more machines fit the baseline meanwhile.
