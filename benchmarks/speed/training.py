@@ -1,8 +1,9 @@
-"""A site's CPU time in each phase of a round, on one core. See journal/wide-encoder.md.
+"""A site's time in each phase of a round. See journal/integer-kernel.md.
 
-python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 1.1]
+python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 1.1] [--thread-count 4]
 
-`NUMBA_CPU_NAME=generic` selects the portable path of "40m", and also slows the codec's kernels.
+`NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2,+fma` selects the AVX2 kernel of "40m", and
+`NUMBA_CPU_NAME=generic` its float32 path. Both also slow the codec's kernels.
 """
 
 import argparse
@@ -26,12 +27,13 @@ from mtfed.cli.output import print_table
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
-from mtfed.site.configuration import Policy
+from mtfed.site.configuration import Policy, ResourceSettings
 from mtfed.site.rounds.training import SiteTrainer
 from mtfed.updates.target_time import compute_target_seconds
 
 PHASES = {
     "Pending change": "mtfed.model.training.head_statistics:compute_training_encoder",
+    "Sums": "mtfed.model.training.trainer:_compute_sums",
     "Validation": "mtfed.model.training.validation:validate_model",
     "Head embeddings": "mtfed.model.training.head_statistics:EmbeddingCache.embed_rows",
     "Local steps": "mtfed.model.training.local_steps:_train_encoder",
@@ -83,7 +85,7 @@ def read_resident_megabytes(field: str) -> float:
     return int(Path("/proc/self/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
 
 
-def measure_site(cohort: Cohort, site_id: str, repeat_count: int, upload_seconds: float | None) -> list[str]:
+def measure_site(cohort: Cohort, site_id: str, options: argparse.Namespace) -> list[str]:
     dataset, layout = cohort.sites[site_id], cohort.definition.layout
     tasks = {name: task for name, task in cohort.settings.tasks.items() if name in dataset.training.labels}
     federation = InProcessFederation(
@@ -93,23 +95,28 @@ def measure_site(cohort: Cohort, site_id: str, repeat_count: int, upload_seconds
         datasets={site_id: dataset},
         policy=Policy(minimum_subject_count=0, permitted_encoder=cohort.definition.encoder),
     )
+    trainer = federation._trainers[site_id]  # noqa: SLF001  An in-process site has one thread.
+    resources = ResourceSettings(thread_count=options.thread_count, device="cpu")
+    trainer.configuration = msgspec.structs.replace(trainer.configuration, resources=resources)
     plan = federation.open_round()
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
     federation.model = codec.apply_step(layout, cohort.initial_model, step)
-    run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=upload_seconds)
+    run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=options.upload_seconds)
     target_seconds = compute_target_seconds(layout, plan.code, member_count=len(cohort.sites))
     plan = msgspec.structs.replace(plan, target_seconds=target_seconds)
     with time_phases(seconds), mock.patch.object(SiteTrainer, "run_round", run_round):
-        for _ in range(1 + repeat_count):
+        for _ in range(1 + options.repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
             start, megabytes = time.process_time(), read_resident_megabytes("VmRSS")
+            start_time = time.monotonic()
             federation.create_payload(plan, site_id)
             federation.model = codec.apply_step(layout, federation.model, step)
             codec.hash_model(federation.model)
             seconds["Total"].append(time.process_time() - start)
+            seconds["Wall"].append(time.monotonic() - start_time)
     return [
         f"{dataset.training.row_count} + {dataset.validation.row_count}",
-        *(f"{statistics.median(seconds[phase][1:]):.3f}" for phase in (*PHASES, "Total")),
+        *(f"{statistics.median(seconds[phase][1:]):.3f}" for phase in (*PHASES, "Total", "Wall")),
         f"{read_resident_megabytes('VmHWM') - megabytes:.0f}",
     ]
 
@@ -121,13 +128,14 @@ if __name__ == "__main__":
     parser.add_argument("--quantiles", type=float, nargs="+", default=[0, 0.5, 1], help="of the sites' sizes")
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--upload-seconds", type=float, help="apply the row budget of a link this slow")
+    parser.add_argument("--thread-count", type=int, default=1)
     options = parser.parse_args()
     loaded = load_cohort(options.cohort_directory, encoder=options.encoder)
     site_ids = sorted(loaded.sites, key=lambda site_id: loaded.sites[site_id].training.row_count)
     print_table(
-        ["Training + validation rows", *PHASES, "Total", "Peak MiB added"],
+        ["Training + validation rows", *PHASES, "Total", "Wall", "Peak MiB added"],
         [
-            measure_site(loaded, site_ids[index], options.repeat_count, options.upload_seconds)
+            measure_site(loaded, site_ids[index], options)
             for index in (round(quantile * (len(site_ids) - 1)) for quantile in options.quantiles)
         ],
         title=f"{loaded.definition.layout.parameter_count:,} parameters (median CPU seconds)",

@@ -8,6 +8,7 @@ import blake3
 import numpy as np
 from msgspec import UNSET, UnsetType
 
+from mtfed.codec.buffers import allocate_vector
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector
 from mtfed.codec.hash_stream import read_hash_stream
@@ -107,7 +108,7 @@ def get_training_head(layout: Layout, model: Model, task: str, output_count: int
 def create_initial_model(layout: Layout, seed: int) -> Model:
     """Derive version 0 from `seed`. The result is the same on any CPU and under any NumPy."""
     stream_seed = f"mtfed/1/initial/{seed}".encode()
-    encoder = np.empty(layout.parameter_count, np.float32)
+    encoder = allocate_vector(layout.parameter_count)
     offset = 0
     for tensor in layout.tensors:
         end = offset + tensor.size

@@ -15,6 +15,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from mtfed.codec import Vector
+from mtfed.codec.buffers import allocate_array
 from mtfed.codec.parallel import run_tasks
 from mtfed.codec.subspace import AxisHash
 from mtfed.model.encoders.gated_kernels import (
@@ -34,13 +35,14 @@ class Quantizer:
     def __init__(self) -> None:
         self.is_current = False
         """Clear it when the matrices change."""
-        self._weights, self._scales = np.empty(0, np.uint8), np.empty(0, np.float32)
+        self._weights: Bytes = np.empty(0, np.uint8)
+        self._scales = np.empty(0, np.float32)
 
     def quantize_matrices(self, expansion: Tensor, projection: Tensor) -> tuple[Bytes, Vector]:
         """Return the `weights` and the `scales` of `run_block`."""
         gate_count = len(projection)
         if len(self._scales) != 3 * gate_count:
-            self._weights = np.empty(gate_count * UNIT_WEIGHT_COUNT, np.uint8)
+            self._weights = allocate_array(gate_count * UNIT_WEIGHT_COUNT, np.uint8)
             self._scales = np.empty(3 * gate_count, np.float32)
         if not self.is_current:
             arrays = _get_array(expansion), _get_array(projection), self._weights, self._scales
