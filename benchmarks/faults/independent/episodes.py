@@ -8,22 +8,24 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import psutil
 
-from benchmarks.faults.independent.deployment import Deployment
+from benchmarks.faults.independent.deployment import Deployment, update_toml
 from benchmarks.faults.independent.network import Network
 from benchmarks.faults.independent.observer import Observer
 from benchmarks.faults.independent.processes import send_signal, wait_until
-from benchmarks.faults.independent.records import read_record
+from benchmarks.faults.independent.records import COPY_SUFFIX, get_site, read_record
 from mtfed.runtime.failpoints import Failpoint
 
 PROGRESS_TIMEOUT_SECONDS = 120
 """It is far below the round's deadline of 510 s, so that a round that waits for a lost process fails."""
 _HALT_SECONDS = 25
 _IDLE_SECONDS = 40
+_COPIED_SITE_COUNT = 24
 
 
 def list_routes_between(first_hosts: Iterable[str], second_hosts: Iterable[str]) -> list[tuple[str, str]]:
@@ -56,6 +58,7 @@ class FaultInjector:
             ),
             "rare-sites": self.kill_rare_sites,
             "key-holders": self.kill_key_holders,
+            "site-copies": self.run_sites_twice,
         }
 
     @contextlib.contextmanager
@@ -268,7 +271,7 @@ class FaultInjector:
         task_sites: dict[str, set[str]] = {}
         for exchange in self.list_site_exchanges():
             for task in exchange.get("label_counts", ()):
-                task_sites.setdefault(task, set()).add(exchange["client"])
+                task_sites.setdefault(task, set()).add(get_site(exchange))
         task, sites = min(task_sites.items(), key=lambda item: len(item[1]))
         names = self.generator.sample(sorted(sites), len(sites) // 3 + 1)
         with self.hold_at_step("site.assigned"):
@@ -284,6 +287,33 @@ class FaultInjector:
         with self.hold_at_step("holder.answer_created") as (step, name):
             self.supervisor.kill_services(*sorted(holders, key=lambda holder: holder != name)[:2])
         self.expect_progress(f"two key holders crashed at {step}")
+
+    def run_sites_twice(self) -> None:
+        """Each copy uploads another update than its site, at about the same time and to a random replica."""
+        sites = list(self.deployment.regions)
+        directory, names = self.deployment.directory / "sites", []
+        for site in self.generator.sample(sites, min(len(sites), _COPIED_SITE_COUNT)):
+            names.append(name := site + COPY_SUFFIX)
+            with self.pause_processes(self.supervisor.list_processes(site)):
+                shutil.copytree(directory / site, directory / name)
+            host, port = self.observer.addresses[self.generator.choice(self.replicas)]
+            update_toml(directory / name / "site.toml", network={"urls": [f"https://{host}:{port}"]})
+            service = self.supervisor.services[site]
+            self.supervisor.services[name] = replace(
+                service, arguments=[*service.arguments[:-1], directory / name]
+            )
+        self.supervisor.start_services(*names)
+        self.observer.wait_for_versions(4, PROGRESS_TIMEOUT_SECONDS)
+        for run_episode in (
+            partial(self.pause_worker, "etcd"),
+            partial(self.replace_leader_disk, "rollback"),
+        ):
+            run_episode()
+            self.recover_federation()
+        self.supervisor.kill_services(*names)
+        for name in names:
+            del self.supervisor.services[name]
+            shutil.rmtree(directory / name)
 
     def wake_idle_federation(self) -> None:
         """Let the cycle end. The idle leader is lost, and a restarted site must then cause a round."""

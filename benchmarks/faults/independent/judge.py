@@ -11,7 +11,7 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec import msgpack
 
-from benchmarks.faults.independent.records import Event, Record
+from benchmarks.faults.independent.records import Event, Record, get_site
 
 OUTAGE_LIMIT_SECONDS = 15
 _PRIVACY_PAGE = Path(__file__).parents[3] / "docs" / "privacy.md"
@@ -144,7 +144,7 @@ class Judge:
                 )
         for item in self.record["download"]:
             _, version, artifact = item["path"].split("/")
-            field = {"step": "step_hash", "snapshot": "model_hash", "manifest": "header_hash"}[artifact]
+            field = {"snapshot": "model_hash", "manifest": "header_hash"}.get(artifact, f"{artifact}_hash")
             self.require(
                 item["body_hash"] == self.get_signed_field(int(version), field),
                 "P3",
@@ -152,7 +152,7 @@ class Judge:
             )
 
     def _check_listed_updates(self) -> None:
-        uploads = {item["digest"]: (item["client"], item["round_number"]) for item in self.record["upload"]}
+        uploads = {item["digest"]: (get_site(item), item["round_number"]) for item in self.record["upload"]}
         updates = {item["digest"]: item for item in self.record["update"]}
         uninspected_count = 0
         for round_number, result in self.rounds.items():
@@ -202,7 +202,7 @@ class Judge:
         task_sites = defaultdict(set)
         for item in self.record["exchange"]:
             for task in item.get("label_counts", ()):
-                task_sites[task].add(item["client"])
+                task_sites[task].add(get_site(item))
         site_count = len(set().union(*task_sites.values()))
         for version, result in self.versions.items():
             if not version:
@@ -289,7 +289,7 @@ class Judge:
                 f"{subject} is not its only one",
             )
             self.require(
-                answer["client"] in self.assignments[number]["holders"],
+                get_site(answer) in self.assignments[number]["holders"],
                 "P6",
                 f"{subject} is not a key holder's",
             )
@@ -337,7 +337,7 @@ class Judge:
                 f"{status['retraining_count']} of {minimum} to {maximum} `retrain` commands took effect",
             )
         for item in self.record["command"]:
-            is_required = item["arguments"][0] == "audit" or item["arguments"][1] == "drain"
+            is_required = item["arguments"][0] == "audit" or "drain" in item["arguments"]
             self.require(
                 "Traceback" not in item["output"] and not (is_required and item["status"]),
                 "commands",
@@ -448,6 +448,7 @@ class Judge:
                 for item in self.assignments.values()
             ),
             "listed updates": sum(len(item["receipts"]) for item in self.rounds.values()),
+            "conflicting uploads": sum(item["code"] == "conflict" for item in self.record["error"]),
             "answers": len(self.record["answer"]),
             "reads of the latest version": len(self.reads),
             "median seconds between versions": round(statistics.median(gaps), 1),

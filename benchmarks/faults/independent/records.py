@@ -11,6 +11,12 @@ from typing import Any
 Event = dict[str, Any]
 Record = dict[str, list[Event]]
 """The events of each kind."""
+COPY_SUFFIX = "-copy"
+"""It ends the name of a second process of a site."""
+
+
+def get_site(event: Event) -> str:
+    return event["client"].removesuffix(COPY_SUFFIX)
 
 
 class EventLog:

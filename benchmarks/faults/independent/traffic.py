@@ -95,8 +95,13 @@ class TrafficRecorder:
             content_range = dict(head.headers).get(b"content-range", b"")
             if head.status_code == 200 or content_range.endswith(b"/%d" % len(body)):
                 self._log.append_event("download", **request, body_hash=blake3(body).hexdigest())
-        elif (summary := summarize_response(msgpack.decode(body))) or request["path"] == "tasks":
-            self._log.append_event("exchange", **request, **summary)
+        else:
+            response = msgpack.decode(body)
+            if (summary := summarize_response(response)) or request["path"] == "tasks":
+                self._log.append_event("exchange", **request, **summary)
+            for artifact, data in (response.get("artifacts") or {}).items():
+                path = f"versions/{response['latest']['version']}/{artifact}"
+                self._log.append_event("download", path=path, body_hash=blake3(data).hexdigest())
 
     def _record_piece(self, piece: Event) -> None:
         digest, offset = piece["digest"], piece["offset"]
