@@ -148,7 +148,7 @@ class HeldOutObserver:
             inputs = filter_features(
                 self._encoder, gather_features(self._features, rows, self._encoder.device)
             )
-            path_outputs = inputs.double() @ path[WEIGHT_INDEXES] + path[BIAS_INDEX]
+            path_outputs = inputs.to_dense().double() @ path[WEIGHT_INDEXES] + path[BIAS_INDEX]
         scored = ScoredRows(
             head_outputs=head_outputs.double(),
             path_outputs=path_outputs,

@@ -16,16 +16,17 @@ from torch.overrides import TorchFunctionMode
 from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
 from mtfed.codec import compute_training_encoder, get_training_head
-from mtfed.learning.linear_path import FOLD_COUNT
+from mtfed.codec.linear_paths import WEIGHT_INDEXES
+from mtfed.learning.linear_path import CENTER_ROW, FOLD_COUNT
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
-from mtfed.model.training.path_terms import compute_path_terms
+from mtfed.model.training.path_terms import compute_fold_outputs
 from mtfed.protocol.definition import Definition
-from mtfed.tasks.statistics import create_statistics, flatten_statistics
+from mtfed.tasks.statistics import BIAS_INPUT, create_statistics, flatten_statistics
 
 _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""
@@ -199,20 +200,13 @@ class Observer:
         if "path_gradient" not in directive.extra_fields.get(task, {}):
             return
         inputs = filter_features(self._encoder, Batch.from_dense(torch.from_numpy(self._features)))
-        terms = (
-            compute_path_terms(
-                directive.path_states[task],
-                torch.tensor(record.base.linear_paths[task]),
-                self._task_loss,
-                inputs=inputs,
-                targets=self._targets,
-                weights=torch.ones(len(inputs)),
-                folds=torch.full((len(inputs),), -1),
-                row_gain=1,
-            )["path_gradient"]
-            .view(len(inputs), FOLD_COUNT, -1)
-            .mean(1)
-        )
+        path = torch.tensor(record.base.linear_paths[task])
+        outputs = compute_fold_outputs(path, inputs)[:, :FOLD_COUNT]
+        errors = self._task_loss.compute_gradients(outputs, self._targets[:, None]).mean(1, keepdim=True)
+        centered = (inputs.to_dense() - path[CENTER_ROW, WEIGHT_INDEXES]) / directive.path_states[
+            task
+        ].input_norm
+        terms = errors * torch.nn.functional.pad(centered, (0, 1), value=BIAS_INPUT)
 
         def read_gradient(part: Contribution) -> Tensor:
             if "path_gradient" not in part.tasks[task].dtype.names:

@@ -93,7 +93,7 @@ def compute_outputs(
     def score_batch(batch: Batch) -> Vector:
         values = torch.addmm(split_head(heads).bias, encoder.embed(batch), split_head(heads).weights.T).cpu()
         if path_indexes:
-            values[:, path_columns] += compute_path_outputs(filter_features(encoder, batch).cpu(), paths)
+            values[:, path_columns] += compute_path_outputs(filter_features(encoder, batch), paths)
         return values.numpy()
 
     outputs = np.empty((len(rows), len(heads)), dtype=np.float32)

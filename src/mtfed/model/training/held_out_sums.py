@@ -18,17 +18,19 @@ from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
 from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms, share_bound
 from mtfed.model.training.local_round import RoundContext
-from mtfed.model.training.path_terms import compute_path_terms, get_path_bounds
+from mtfed.model.training.path_terms import get_path_bounds, sum_path_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT
 from mtfed.model.training.subject_rows import (
     SUBJECT_ROW_COUNT,
     SubjectRows,
     draw_subject_rows,
-    iterate_blocks,
     map_subject_rows,
+    split_subjects,
 )
 from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
 from mtfed.model.training.targets import correct_selection_bias, scale_labels
+
+_PATH_BLOCK_SUBJECT_COUNT = 1024
 
 
 def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
@@ -44,25 +46,25 @@ def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
         rows, factors = _draw_rows(context, dataset, states, HEAD_ROWS_PER_SUBJECT)
         paths = {name: torch.tensor(context.inputs.base.linear_paths.get(name, ())) for name in states}
         folds = _assign_folds(context, dataset, rows)
-        for block in iterate_blocks(context, rows, HEAD_ROWS_PER_SUBJECT // 2):
+        for block in split_subjects(rows, _PATH_BLOCK_SUBJECT_COUNT):
             batch = gather_features(dataset.features, rows.rows[block], torch.device("cpu"))
             inputs = filter_features(context.encoder, batch)
             for name, state in states.items():
                 is_drawn, targets, weights = _select_task(context, rows, name, block)
-                terms = compute_path_terms(
+                terms = sum_path_terms(
                     state,
                     paths[name],
                     create_task_loss(directive.tasks[name]),
-                    inputs=inputs[is_drawn],
+                    inputs=inputs,
+                    rows=is_drawn.nonzero()[:, 0],
                     targets=targets,
                     weights=weights,
                     folds=folds[block][is_drawn],
+                    subject_indexes=rows.subject_indexes[block][is_drawn.numpy()],
                     row_gain=get_row_gain(directive.get_task_state(name)),
                 )
                 for field, values in terms.items():
-                    sums[name, field].add_subjects(
-                        values.numpy(), rows.subject_indexes[block][is_drawn.numpy()]
-                    )
+                    sums[name, field].terms[0] += values
             context.inputs.report_progress()
         sums = {
             key: dataclasses.replace(item, expansion_factor=factors[item.task]) for key, item in sums.items()
@@ -171,9 +173,12 @@ def _score_rows(
         """Each task has the head's output, and then those of the folds."""
         outputs = torch.zeros(len(batch), len(names), 1 + FOLD_COUNT)
         outputs[..., 0] = encoder.embed(batch).cpu() @ split_head(heads).weights.T + split_head(heads).bias
-        inputs = filter_features(encoder, batch).cpu() if models else torch.empty(0)
-        for index, model in models.items():
-            outputs[:, index, 1:] = inputs @ model[:, WEIGHT_INDEXES].T + model[:, BIAS_INDEX]
+        if models:
+            inputs = filter_features(encoder, batch)
+            for index, model in models.items():
+                outputs[:, index, 1:] = (
+                    inputs.multiply_weights(model[:, WEIGHT_INDEXES]) + model[:, BIAS_INDEX]
+                )
         return outputs.flatten(1)
 
     outputs = map_subject_rows(

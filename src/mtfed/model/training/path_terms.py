@@ -1,6 +1,8 @@
-"""Each subject's terms for a linear path. `mtfed.learning.linear_path` reads their sums."""
+"""The sums of the subjects' bounded terms for a linear path, which `mtfed.learning.linear_path` reads."""
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
@@ -16,42 +18,120 @@ from mtfed.learning.linear_path import (
     get_gradient_bound,
     get_moment_unit,
 )
+from mtfed.model.linear_path import PathInputs
 from mtfed.model.losses import TaskLoss
+from mtfed.model.training.subject_sums import sum_bounded_terms
 from mtfed.protocol.finishing import PathState
-from mtfed.tasks.statistics import BIAS_INPUT
+from mtfed.runtime.compilation import compile_inexact_kernel
+from mtfed.tasks.statistics import BIAS_INPUT, Doubles
 
 
 def get_path_bounds(state: PathState) -> dict[str, float]:
     return {"path_moment": 1.0, "path_center": CENTER_BOUND, "path_gradient": get_gradient_bound(state)}
 
 
-def compute_path_terms(
+def compute_fold_outputs(path: Tensor, inputs: PathInputs) -> Tensor:
+    """Return each row's output of each fold's model, and last its centered input along the direction."""
+    weights = torch.cat([path[FOLD_ROWS], path[DIRECTION_ROW, None]])[:, WEIGHT_INDEXES]
+    biases = functional.pad(path[FOLD_ROWS, BIAS_INDEX], (0, 1)) - weights @ path[CENTER_ROW, WEIGHT_INDEXES]
+    return inputs.multiply_weights(weights) + biases
+
+
+def sum_path_terms(
     state: PathState,
     path: Tensor,
     loss: TaskLoss,
     *,
-    inputs: Tensor,
+    inputs: PathInputs,
+    rows: Tensor,
     targets: Tensor,
     weights: Tensor,
     folds: Tensor,
+    subject_indexes: NDArray[np.intp],
     row_gain: float,
-) -> dict[str, Tensor]:
-    """Return each row's terms of the round's fields. A subject's `weights` add up to 1 on average."""
-    weights = weights[:, None]
+) -> dict[str, Doubles]:
+    """Return the round's fields for `rows` of `inputs`, which have all rows of their subjects, in order.
+
+    The other arrays have one item for each of `rows`. A subject's `weights` add up to 1 on average.
+    """
+    batch, weights, bounds = inputs.batch, weights[:, None], get_path_bounds(state)
+
+    def sum_moments(terms: Tensor) -> Doubles:
+        return sum_bounded_terms(terms.numpy(), subject_indexes, bounds["path_moment"])
+
+    def sum_inputs(factors: Tensor, shift: Tensor, field: str) -> Doubles:
+        """Sum the outer products of `factors` and the scaled inputs, to which `shift` is added."""
+        offsets = batch.row_indexes.numpy().searchsorted(np.arange(len(batch) + 1))
+        sums = _sum_bounded_products(
+            np.stack([offsets[rows.numpy()], offsets[rows.numpy() + 1], subject_indexes], 1),
+            batch.codes.contiguous().numpy(),
+            (inputs.values / state.input_norm).numpy(),
+            shift.double().numpy(),
+            factors.double().contiguous().numpy(),
+            bounds[field],
+        )
+        return sums.ravel()
+
     if state.round_count == NORM_ROUND:
-        squares = (inputs / state.input_norm).square().sum(1, keepdim=True)
-        return {"path_moment": weights * squares / (1 + squares)}
+        entry_squares = (inputs.values / state.input_norm).square().sum(1)
+        squares = torch.zeros(len(batch)).index_add_(0, batch.row_indexes, entry_squares)[rows, None]
+        return {"path_moment": sum_moments(weights * squares / (1 + squares))}
     if state.round_count == CENTER_ROUND:
-        return {"path_center": weights * inputs / state.input_norm}
-    inputs = inputs - path[CENTER_ROW, WEIGHT_INDEXES]
-    outputs = torch.addmm(path[FOLD_ROWS, BIAS_INDEX], inputs, path[FOLD_ROWS, WEIGHT_INDEXES].T)
+        return {
+            "path_center": sum_inputs(weights, torch.zeros(FILTER_COUNT * batch.code_count), "path_center")
+        }
+    outputs, projections = compute_fold_outputs(path, inputs)[rows].split(FOLD_COUNT, dim=1)
     errors = loss.compute_gradients(outputs, targets[:, None]) * (folds[:, None] != torch.arange(FOLD_COUNT))
-    inputs /= state.input_norm
-    squares = (inputs @ path[DIRECTION_ROW, WEIGHT_INDEXES, None]).square()
-    gradients = (row_gain * weights * errors)[:, :, None] * functional.pad(inputs, (0, 1), value=BIAS_INPUT)[
-        :, None
-    ]
+    squares = (projections / state.input_norm).square() / get_moment_unit(batch.code_count)
+    shift = functional.pad(-path[CENTER_ROW, WEIGHT_INDEXES] / state.input_norm, (0, 1), value=BIAS_INPUT)
     return {
-        "path_moment": weights * squares / get_moment_unit(inputs.shape[1] // FILTER_COUNT),
-        "path_gradient": gradients.flatten(1),
+        "path_moment": sum_moments(weights * squares),
+        "path_gradient": sum_inputs(row_gain * weights * errors, shift, "path_gradient"),
     }
+
+
+@compile_inexact_kernel
+def _sum_bounded_products(
+    rows: NDArray[np.int64],
+    codes: NDArray[np.int64],
+    values: NDArray[np.float32],
+    shift: Doubles,
+    factors: Doubles,
+    bound: float,
+) -> Doubles:
+    """Return `sum_bounded_terms` of each row's outer product of its `factors` and its inputs plus `shift`.
+
+    `rows` has each row's first entry, the end of its entries, and its subject. `shift` is the only dense
+    part, and enters a subject's norm through two inner products, so the time follows the entries.
+    """
+    factor_count, shift_square = factors.shape[1], (shift * shift).sum()
+    sums, terms = np.zeros((factor_count, len(shift))), np.zeros((factor_count, len(shift)))
+    shift_sums, shift_terms = np.zeros(factor_count), np.zeros(factor_count)
+    last_subjects, own_codes, code_count = np.full(len(shift), -1), np.empty(len(shift), np.int64), 0
+    for row, (start, stop, subject) in enumerate(rows):
+        for entry in range(start, stop):
+            if last_subjects[codes[entry]] != subject:
+                last_subjects[codes[entry]], own_codes[code_count] = subject, codes[entry]
+                code_count += 1
+            for index in range(factor_count):
+                for column in range(FILTER_COUNT):
+                    value = factors[row, index] * values[entry, column]
+                    terms[index, FILTER_COUNT * codes[entry] + column] += value
+        shift_terms += factors[row]
+        if row + 1 < len(rows) and rows[row + 1, 2] == subject:
+            continue
+        square = shift_square * (shift_terms * shift_terms).sum()
+        for index in range(factor_count):
+            for code in own_codes[:code_count]:
+                for column in range(FILTER_COUNT * code, FILTER_COUNT * (code + 1)):
+                    term = terms[index, column]
+                    square += term * (term + 2 * shift_terms[index] * shift[column])
+        is_finite, scale = np.isfinite(square), bound / np.sqrt(max(square, bound * bound))
+        for index in range(factor_count):
+            shift_sums[index] += scale * shift_terms[index] if is_finite else 0.0
+            for code in own_codes[:code_count]:
+                for column in range(FILTER_COUNT * code, FILTER_COUNT * (code + 1)):
+                    sums[index, column] += scale * terms[index, column] if is_finite else 0.0
+                    terms[index, column] = 0
+        shift_terms[:], code_count = 0, 0
+    return sums + shift_sums.reshape(-1, 1) * shift

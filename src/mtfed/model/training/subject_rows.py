@@ -108,6 +108,11 @@ def map_subject_rows(
 def iterate_blocks(context: RoundContext, rows: SubjectRows, rows_per_subject: int) -> Iterator[slice]:
     """Yield batches of whole subjects."""
     size = 1 if _needs_isolation(context) else max(context.encoder.batch_size // rows_per_subject, 1)
+    return split_subjects(rows, size)
+
+
+def split_subjects(rows: SubjectRows, size: int) -> Iterator[slice]:
+    """Yield the rows of `size` subjects at a time."""
     indexes = rows.subject_indexes
     starts = indexes.searchsorted(range(0, indexes.max(initial=-1) + 1 + size, size))
     return itertools.starmap(slice, itertools.pairwise(starts.tolist()))

@@ -49,7 +49,7 @@ class SubjectSum:
 
 
 class BoundedSum(SubjectSum):
-    """A sum whose terms are too long to keep for all subjects. `terms` has one row, their running total."""
+    """A sum whose terms are too long to keep for all subjects. `terms` is the total of the bounded ones."""
 
     @classmethod
     def create_empty(cls, task: str, field: str, length: int, bound: float) -> "BoundedSum":
@@ -57,10 +57,6 @@ class BoundedSum(SubjectSum):
         return cls(
             task=task, field=field, terms=terms, subject_ids=subject_ids, bound=bound, spends_budget=False
         )
-
-    def add_subjects(self, terms: NDArray[np.floating], subject_ids: NDArray[np.integer]) -> None:
-        """Add the rows of subjects that no other call has."""
-        self.terms[0] += sum_bounded_terms(terms, subject_ids, self.bound)
 
     def sum_terms(self) -> Doubles:
         total: Doubles = self.terms[0]
