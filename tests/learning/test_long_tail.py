@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+import torch
 
 from mtfed import codec
 from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
@@ -15,9 +16,12 @@ from mtfed.data.features.sparse_rows import SparseRows
 from mtfed.data.schema import write_features
 from mtfed.data.summary import CodeSummary, SiteSummary
 from mtfed.model.definition import create_definition
+from mtfed.model.encoders.batches import gather_features
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.losses import create_task_loss
 from mtfed.model.migration.planning import plan_migration
+from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
 from mtfed.protocol.code_selection import count_path_codes, list_path_features
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import DEFINITION_VERSION, FeatureSpec
@@ -128,17 +132,35 @@ def test_every_bucket_of_an_unmasked_update_has_noise(tmp_path):
     assert coefficients[indexes].reshape(TAIL_BUCKET_COUNT, -1).all()
 
 
-def test_privacy_budgets_train_the_primary_codes(tmp_path):
+def test_privacy_budgets_train_the_tail_codes_that_show_under_the_noise(tmp_path):
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
-    federation = create_federation(tmp_path, row_count=1000, policy=policy)
-    initial_values = federation.model.encoder
-    for _ in range(5):
+    federation = create_federation(tmp_path, row_count=2500, site_count=2, policy=policy)
+    for _ in range(8):
         federation.run_round()
-    changes = {
-        spec.name: (federation.model.encoder - initial_values)[indexes].std()
-        for spec, indexes in federation.definition.layout.iterate_slices()
-    }
-    assert changes["input_weight"] > 50 * changes[TAIL_TENSOR]  # The tail has only rounding errors.
+    holdout = create_rows(2000, seed=100)
+    outputs = predict_days(federation.definition, federation.model, holdout.features)
+    assert np.corrcoef(outputs, holdout.labels["days"])[0, 1] > 0.2  # Without the tail, it is 0 +/- 0.02.
+
+
+def test_a_subject_adds_a_norm_of_at_most_1_to_the_input_layer_and_the_tail_together(tmp_path):
+    federation = create_federation(tmp_path, row_count=100, site_count=1)
+    encoder, features = load_encoder(federation.definition, device="cpu"), create_rows(3, seed=0).features
+    public = PublicHeads(
+        task_losses=[create_task_loss(REGRESSION)],
+        heads=torch.ones(1, encoder.layout.head_size),
+        loss_weights=torch.ones(1),
+        label_units=[1.0],
+    )
+    block = Block(
+        features=gather_features(features, np.array([1]), encoder.device),
+        targets=torch.tensor([[1000.0]]),
+        weights=torch.ones(1, 1),
+        subject_indexes=torch.zeros(1, dtype=torch.long),
+    )
+    with encoder.bind_parameters(torch.tensor(federation.model.encoder)), torch.enable_grad():
+        sums = sum_gradients(encoder, public, block)
+    assert float(sums.norm()) == pytest.approx(1)
+    assert 0.1 < sums[encoder.module.input_weight.numel() :].norm() < 0.9
 
 
 @pytest.mark.parametrize(

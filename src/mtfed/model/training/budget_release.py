@@ -16,10 +16,12 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from mtfed.codec import Vector, compute_training_encoder, split_head
+from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import gather_features
 from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.tail_layer import TAIL_RANK
 from mtfed.model.encoders.trained_tensors import HashedMatrix
 from mtfed.model.evaluation import stack_heads
 from mtfed.model.losses import create_task_loss
@@ -44,6 +46,11 @@ _FIRST_SUM_COST_FRACTION = 0.7
 """The same before any head exists, when the gradients set only the biases."""
 _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
+_TAIL_RATE_FACTOR = 10.0
+"""Few blocks of the tail move in a round, so each takes a longer step. At 50, a common code oscillates."""
+_TAIL_BLOCK_SIZE = 16 * TAIL_RANK
+_TAIL_NOISE_MARGIN = 2.0
+"""In standard deviations of a block's energy without a signal."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -176,7 +183,7 @@ class _Gradients:
     ) -> TrainingResult:
         """Derive the update from `sum_subjects` with noise of `noise_scale`."""
         context, encoder, names = self._context, self._context.encoder, list(self._context.statistics)
-        encoder_size = len(range(encoder.layout.parameter_count)[_get_trained_indexes(encoder)])
+        encoder_size = _count_trained_values(encoder)
         noisy_heads, noisy_encoder = np.split(noisy_sums, [len(noisy_sums) - encoder_size])
         noisy_heads, gain = estimate_unclipped_terms(
             noisy_heads / self._head_factor,
@@ -198,14 +205,23 @@ class _Gradients:
             )
         return TrainingResult(
             tasks=context.statistics,
-            coefficients=_create_coefficients(context, self._subspace, noisy_encoder * self._trains_encoder),
+            coefficients=_create_coefficients(
+                context, self._subspace, noisy_encoder * self._trains_encoder, noise_scale
+            ),
             step_scales=encoder.get_step_scales(self._subspace),
         )
 
 
-def _get_trained_indexes(encoder: Encoder) -> slice:
+def _list_trained_indexes(encoder: Encoder) -> list[slice]:
+    """Return the parts of the encoder's vector, in the order of `sum_gradients`."""
+    if not isinstance(encoder.module, BuiltinEncoder):
+        return [slice(0, encoder.layout.parameter_count)]
     slices = {spec.name: indexes for spec, indexes in encoder.layout.iterate_slices()}
-    return slices["input_weight"] if isinstance(encoder.module, BuiltinEncoder) else slice(None)
+    return [slices[name] for name in ("input_weight", TAIL_TENSOR) if name in slices]
+
+
+def _count_trained_values(encoder: Encoder) -> int:
+    return sum(indexes.stop - indexes.start for indexes in _list_trained_indexes(encoder))
 
 
 def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameters: Vector) -> Tensor:
@@ -218,7 +234,7 @@ def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameter
     # The second divisor leaves room within the bound for a stay of twice the mean length.
     weights = sample.row_counts / row_ratios / row_ratios.clamp(max=2)
     values = torch.tensor(parameters, device=encoder.device)
-    encoder_sum = torch.zeros(len(values[_get_trained_indexes(encoder)]), dtype=torch.float64)
+    encoder_sum = torch.zeros(_count_trained_values(encoder), dtype=torch.float64)
     # Without dropout, whose masks would depend on the number of earlier subjects.
     with encoder.bind_parameters(values), torch.enable_grad():
         for part in iterate_blocks(context, sample, 1):
@@ -234,10 +250,16 @@ def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameter
     return encoder_sum
 
 
-def _create_coefficients(context: RoundContext, subspace: Subspace, sums: Doubles) -> Vector:
+def _create_coefficients(
+    context: RoundContext, subspace: Subspace, sums: Doubles, noise_scale: float
+) -> Vector:
     encoder, settings = context.encoder, context.directive.training
     gradient = np.zeros(encoder.layout.parameter_count, np.float32)
-    gradient[_get_trained_indexes(encoder)] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
+    indexes, *tail_indexes = _list_trained_indexes(encoder)
+    sums, tail_sums = np.split(sums, [indexes.stop - indexes.start])
+    gradient[indexes] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
+    if tail_indexes:
+        gradient[tail_indexes[0]] = _TAIL_RATE_FACTOR * _normalize_tail(tail_sums, noise_scale)
     rate = _ENCODER_RATE_FACTOR * settings.learning_rate * math.sqrt(settings.step_count)
     tensors = encoder.split_vector(torch.from_numpy(gradient))
     parts = []
@@ -248,6 +270,18 @@ def _create_coefficients(context: RoundContext, subspace: Subspace, sums: Double
         part = HashedMatrix(tensor, spec, subspace).project_matrix(tensor) if is_hashed else tensor
         parts.append(-rate * scale * part.flatten())
     return torch.cat(parts).numpy()
+
+
+def _normalize_tail(sums: Doubles, noise_scale: float) -> Doubles:
+    """Give each block of the tail an RMS of the fraction of its energy that clearly exceeds the noise's.
+
+    Most codes have too few subjects to show under the noise, which would only disturb their weights.
+    """
+    blocks = np.pad(sums, (0, -len(sums) % _TAIL_BLOCK_SIZE)).reshape(-1, _TAIL_BLOCK_SIZE)
+    limit = noise_scale**2 * (1 + _TAIL_NOISE_MARGIN * math.sqrt(2 / _TAIL_BLOCK_SIZE)) + 1e-30
+    squares = np.square(blocks).mean(1, keepdims=True).clip(min=limit)
+    normalized: Doubles = blocks * (1 - limit / squares) / np.sqrt(squares)
+    return normalized.ravel()[: len(sums)]
 
 
 def _encode_query(inputs: LocalRound) -> bytes:

@@ -11,6 +11,7 @@ from mtfed.codec import split_head
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.tail_layer import TAIL_RANK, compute_tail_values
 from mtfed.model.losses import TaskLoss
 
 _ENCODER_ERROR_LIMIT = 0.7
@@ -55,8 +56,8 @@ class Block:
 def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor:
     """Return the block's gradient sum, to which a subject adds a norm of at most 1.
 
-    Of a built-in encoder, only the input layer trains, since each further parameter would add noise. A
-    custom encoder trains whole, and its `block` must have one subject.
+    Of a built-in encoder, only the input layer and the tail train, since each further parameter would add
+    noise. A custom encoder trains whole, and its `block` must have one subject.
     """
     module = encoder.module
     if isinstance(module, BuiltinEncoder):
@@ -77,9 +78,32 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
         min=_ENCODER_ERROR_LIMIT
     )
     if isinstance(module, BuiltinEncoder):
-        layer_inputs = _normalize(module.compute_layer_inputs(block.features).detach())
-        return torch.flatten((layer_inputs.T * norms) @ _normalize(gradients[0]))
+        return _sum_input_gradients(module, block.features, _normalize(gradients[0]), norms)
     return torch.sum(norms) * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+
+
+def _sum_input_gradients(module: BuiltinEncoder, batch: Batch, gradients: Tensor, norms: Tensor) -> Tensor:
+    """Return the sums for the input layer, and then for the tail. A row's two terms have its `norms` together.
+
+    `gradients` are those of the input layer's outputs, as unit vectors.
+    """
+    inputs = sanitize_values(module.compute_layer_inputs(batch).detach())
+    if not module.tail_rows.row_count:
+        return torch.flatten((_normalize(inputs).T * norms) @ gradients)
+    tail = module.tail_rows.select_codes(batch)
+    indexes, rows = module.tail_rows.list_value_rows(tail).cpu(), tail.row_indexes.cpu()
+    values = sanitize_values(compute_tail_values(tail.channels))[:, : indexes.shape[1]]
+    values *= indexes < module.tail_rows.row_count
+    factors = norms / inputs.square().sum(1).index_add(0, rows, values.square().sum(1)).sqrt().clamp(
+        min=1e-12
+    )
+    tail_gradients = factors[:, None] * _normalize(
+        gradients @ sanitize_values(module.tail_projection.detach()).T
+    )
+    terms = values[:, :, None] * tail_gradients[rows, None]
+    sums = terms.new_zeros(module.tail_rows.row_count + 1, TAIL_RANK)
+    sums.index_add_(0, indexes.flatten(), terms.flatten(0, 1))
+    return torch.cat([((inputs.T * factors) @ gradients).flatten(), sums[:-1].flatten()])
 
 
 def _compute_gradients(loss: Tensor, variables: list[Tensor], module: nn.Module) -> Sequence[Tensor]:
