@@ -83,7 +83,7 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
 
 
 def _sum_input_gradients(module: BuiltinEncoder, batch: Batch, gradients: Tensor, norms: Tensor) -> Tensor:
-    """Return the sums for the input layer, and then for the tail. A row's two terms have its `norms` together.
+    """Return the sums for the input layer, and then for the tail. A row's terms have its `norms`.
 
     `gradients` are those of the input layer's outputs, as unit vectors.
     """
