@@ -1,6 +1,7 @@
 """A large site reads only its changed subjects, and gets the dataset of a rebuild."""
 
-from datetime import timedelta
+import shutil
+from datetime import datetime, timedelta
 
 import numpy as np
 import polars as pl
@@ -12,6 +13,7 @@ from mtfed.data import event_pass
 from mtfed.data.dataset import load_site_dataset, load_unlabelled_dataset
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import prepare_directory
 from mtfed.data.rules.records import RULES_FILE
 from mtfed.protocol.errors import DataError, DataMismatchError
@@ -114,6 +116,45 @@ def test_only_new_and_changed_subjects_are_read(directory, read_ids):
     (directory / "labels/death/3.parquet").unlink()
     assert reload_site(directory, read_ids) == {5, 60, 61}
     np.testing.assert_array_equal(running[:], expected)
+
+
+def test_changed_labels_and_splits_read_only_their_rows(directory, read_ids, monkeypatch):
+    def read_selected_labels(reader, task, task_type, selection=None):
+        labels = read_labels(reader, task, task_type, selection)
+        labelled_ids.update(labels["subject_id"] if selection else ())
+        return labels
+
+    def reload_labels():
+        labelled_ids.clear()
+        return reload_site(directory, read_ids), labelled_ids
+
+    labelled_ids, read_labels, rows = set(), MedsReader.read_labels, list_labels(SUBJECTS[::3])
+    monkeypatch.setattr(MedsReader, "read_labels", read_selected_labels)
+    rows[0] = (*rows[0][:2], False)
+    write_parquet(directory / "labels/death/0.parquet", create_labels(rows))
+    assert reload_labels() == (set(), {0})
+    unknown = create_labels([(7, subtract_hours(8), None)]).cast({"boolean_value": pl.Boolean})
+    write_parquet(directory / "labels/death/3.parquet", unknown)
+    assert reload_labels() == (set(), {7})
+    splits = pl.DataFrame({"subject_id": SUBJECTS, "split": ["tuning", "held_out", *["train"] * 58]})
+    write_parquet(directory / "metadata/subject_splits.parquet", splits)
+    assert reload_labels()[0] == {1}
+    for index, (subject, expected_ids) in enumerate([(0, {0}), (2, {0, 2})]):  # Only 2 is a training subject.
+        labels = create_labels([(subject, NOW, 1.5)], "float_value")
+        write_parquet(directory / f"labels/stay/{index}.parquet", labels)
+        assert reload_labels() == (set(), expected_ids)
+    shutil.rmtree(directory / "labels/stay")
+    assert reload_labels() == (set(), {0, 2})
+
+
+def test_the_warnings_on_rows_count_the_unchanged_subjects_too(directory, read_ids):
+    rows = [(subject, datetime(9999, 12, 31), True) for subject in (4, 5)] + list_labels([99])
+    write_parquet(directory / "labels/death/9.parquet", create_labels(rows))
+    for index, subject in enumerate([60, 99], 3):
+        write_shard(directory, index, [subject])
+        reload_site(directory, read_ids)
+        warnings = load_site(directory).warnings
+        assert warnings == load_site(directory, has_cache=False).warnings and len(warnings) == 5 - index
 
 
 def test_imports_keep_the_versions_of_corrected_results(tmp_path, read_ids):

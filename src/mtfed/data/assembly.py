@@ -2,7 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,6 @@ from mtfed.data.features.event_table import EventFeatures
 from mtfed.data.inspection.readings import inspect_zone
 from mtfed.data.labels.labelled_rows import LabelledRows
 from mtfed.data.labels.rows import (
-    DATE_FLAG_COLUMN,
     IS_REPEATED_ROW,
     ROW_IDENTITY,
     ROW_KEY,
@@ -26,7 +25,7 @@ from mtfed.data.labels.rows import (
     sort_rows,
 )
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, list_label_files, list_parquet_files
-from mtfed.data.meds.file_index import FileIndex
+from mtfed.data.meds.file_index import FileIndex, Selection
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.rules.proposals import Survey
 from mtfed.protocol.definition import FeatureSpec
@@ -42,40 +41,54 @@ class SiteRows:
     rows: LabelledRows
     validation_ids: pl.Series
 
+    @classmethod
+    def from_parts(cls, rows: LabelledRows, parts: pl.DataFrame) -> "SiteRows":
+        """`parts` is a result of `assign_parts`."""
+        return cls(rows.select_subjects(parts["subject_id"]), parts.filter("is_validation")["subject_id"])
+
 
 def read_site_rows(reader: MedsReader, task_types: Mapping[str, str]) -> SiteRows:
-    splits, rows = reader.read_splits(), _read_labelled_rows(reader, task_types)
-    subjects = rows.subject_ids.to_frame().join(splits, on="subject_id", how="left")
+    splits, rows = reader.read_splits(), read_labelled_rows(reader, task_types)
+    return SiteRows.from_parts(rows, assign_parts(reader, splits, rows.subject_ids))
+
+
+def assign_parts(reader: MedsReader, splits: pl.DataFrame, subject_ids: pl.Series) -> pl.DataFrame:
+    """Return `subject_id` and `is_validation` for those of the labelled `subject_ids` that a site uses."""
+    subjects = subject_ids.to_frame().join(splits, on="subject_id", how="left")
     subjects = subjects.filter(pl.col("split").fill_null(TRAIN_SPLIT).is_in([TRAIN_SPLIT, TUNING_SPLIT]))
-    subject_ids = subjects["subject_id"]
     if TUNING_SPLIT in splits["split"] or reader.policy.isolates_subjects:
-        validation_ids = subject_ids.filter(subjects["split"].eq_missing(TUNING_SPLIT))
+        is_validation = subjects["split"].eq_missing(TUNING_SPLIT)
     else:
-        validation_ids = subject_ids.filter(hash_subjects(subject_ids.to_numpy()) < VALIDATION_FRACTION)
-    if rows.keys.height and splits.height and len(validation_ids) == len(subject_ids):
+        is_validation = pl.Series(hash_subjects(subjects["subject_id"].to_numpy()) < VALIDATION_FRACTION)
+    if len(subject_ids) and splits.height and is_validation.all():
         names = ", ".join(splits["split"].unique().sort())
         raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {reader.directory} has {names}")
-    return SiteRows(rows.select_subjects(subject_ids), validation_ids)
+    return subjects.select("subject_id", is_validation=is_validation)
 
 
 def assemble_site_dataset(
-    reader: MedsReader, site_rows: SiteRows, event_pass: EventPass, survey: Survey | None
+    reader: MedsReader,
+    site_rows: SiteRows,
+    event_pass: EventPass,
+    survey: Survey | None,
+    add_other_subjects: Callable[[SiteDataset], SiteDataset] = lambda dataset: dataset,
 ) -> SiteDataset:
     """The labels move from `site_rows` to the result."""
     rows = site_rows.rows
     profile, messages = event_pass.read_events(survey=survey)
-    has_dated_rows = DATE_FLAG_COLUMN in rows.keys and rows.keys[DATE_FLAG_COLUMN].any()
-    messages += tuple(
-        finding.message for finding in inspect_zone(profile, reader, has_dated_rows=has_dated_rows)
-    )
+    messages += tuple(finding.message for finding in inspect_zone(profile, reader))
     is_present = ~rows.mark_subjects(profile.absent_subject_ids)
     is_validation = rows.mark_subjects(site_rows.validation_ids) & is_present
-    is_training = is_present & ~is_validation
-    tasks = [task for task, labels in rows.labels.items() if (is_training & ~np.isnan(labels)).any()]
-    dataset = _create_dataset(
-        event_pass, rows, tasks, lambda array: np.concatenate([array[is_training], array[is_validation]])
+    order = np.concatenate([np.flatnonzero(is_present & ~is_validation), np.flatnonzero(is_validation)])
+    dataset = _create_dataset(event_pass, rows, list(rows.labels), lambda array: array.take(order))
+    training_count = len(order) - int(np.count_nonzero(is_validation))
+    site = add_other_subjects(SiteDataset.split_at(dataset, training_count, tuple(dict.fromkeys(messages))))
+    tasks = [task for task, labels in site.training.labels.items() if not np.isnan(labels).all()]
+    training, validation = (
+        replace(part, labels={task: part.labels[task] for task in tasks})
+        for part in (site.training, site.validation)
     )
-    return SiteDataset.split_at(dataset, int(is_training.sum()), tuple(dict.fromkeys(messages)))
+    return SiteDataset(training, validation, site.warnings)
 
 
 def assemble_dataset(
@@ -90,7 +103,7 @@ def assemble_dataset(
     if includes_unknown_labels:
         rows = _read_rows(reader, [list_label_files(reader.directory, task) for task in task_types])
         task_types = {task: name for task, name in task_types.items() if reader.infer_task_type(task)}
-    labelled_rows = _read_labelled_rows(reader, task_types, rows)
+    labelled_rows = read_labelled_rows(reader, task_types, rows)
     return _load_scored_rows(reader, _select_split(reader, labelled_rows, split), features, observe_events)
 
 
@@ -122,12 +135,16 @@ def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
     return (state >> np.uint64(11)).astype(np.float64) / 2.0**53
 
 
-def _read_labelled_rows(
-    reader: MedsReader, task_types: Mapping[str, str], keys: pl.DataFrame | None = None
+def read_labelled_rows(
+    reader: MedsReader,
+    task_types: Mapping[str, str],
+    keys: pl.DataFrame | None = None,
+    selections: Mapping[str, Selection] = {},
 ) -> LabelledRows:
     keys = reader.mark_timed_rows(ROW_SCHEMA.to_frame()) if keys is None else keys
     return LabelledRows.merge_tasks(
-        keys, {task: reader.read_labels(task, name) for task, name in task_types.items()}
+        keys,
+        {task: reader.read_labels(task, name, selections.get(task)) for task, name in task_types.items()},
     )
 
 
@@ -168,7 +185,7 @@ def _select_scored_subjects(
     is_decided = reader.stored_rules.proposed or all(spec.is_static is not UNSET for spec in features)
     if not is_decided or reader.count_events() <= 4 * INSPECTED_EVENT_COUNT:
         return reader
-    index = FileIndex.read_files(reader.directory, reader.event_files, hashes_content=False)
+    index = FileIndex.read_files(reader.directory, reader.event_files)
     subject_ids = pl.concat([rows.subject_ids, index.list_first_subjects(INSPECTED_EVENT_COUNT)])
     selection = index.select_subjects(subject_ids)
     return reader.copy(selection) if selection.event_count < reader.count_events() else reader

@@ -120,11 +120,13 @@ class EventPass:
     ) -> None:
         self._reader, self._rows, self._features = reader, rows, features
         self.builder = EventTableBuilder(features, files)
-        self.profiler = EventProfiler(features, reader.mapping, rows.keys)
+        self.profiler = EventProfiler(features, reader.mapping)
         self.timeline_rows = [Timelines.create_empty_rows(rows.keys)]
         """The rows whose features are not those of their own subject ID and prediction time."""
         self.rule_warnings: list[str] = []
         """Those that depend on which subjects `reader` selects."""
+        self.other_subject_ids = rows.subject_ids.clear()
+        """The subjects outside of `rows` that have events in `builder`."""
         self._next_timeline_id = 0
 
     def read_events(
@@ -135,7 +137,9 @@ class EventPass:
         is_surveying = survey is None and not reader.has_complete_rules()
         survey = Survey(reader.rules, reader.mapping) if is_surveying else survey
         last_rows = self._rows.find_last_rows().select(ROW_KEY)
-        self._next_timeline_id = Timelines.find_first_id(last_rows["subject_id"], self.timeline_rows)
+        self._next_timeline_id = Timelines.find_first_id(
+            pl.concat([self._rows.subject_ids, self.other_subject_ids]), self.timeline_rows
+        )
 
         def annotate_frames() -> Iterator[_Frame]:
             frames = reader.iterate_stored_events()
@@ -153,15 +157,14 @@ class EventPass:
             consumers.append(lambda frame: survey.observe_events(frame.stored))
         with translate_errors(reader.directory):
             consume_items(annotate_frames(), consumers)
-            profile = self.profiler.build_profile()
+            profile = self.profiler.build_profile(self._rows)
             rule_findings = [
                 *(inspect_missing_rules(profile, reader, survey) if survey else ()),
                 *inspect_label_codes(profile, reader),
             ]
             self.rule_warnings += [finding.message for finding in rule_findings]
             other_findings = [*rule_findings, *inspect_modifiers(profile, reader)]
-            labels = self._rows.summarize_labels()
-            findings = inspect_profile(profile, reader.directory, labels, reader.policy, other_findings)
+            findings = inspect_profile(profile, reader.directory, reader.policy, other_findings)
         return profile, (*dict.fromkeys(reader.warnings), *findings)
 
     def _add_features(self, versions: pl.DataFrame) -> None:

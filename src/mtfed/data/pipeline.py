@@ -1,11 +1,30 @@
 """Overlapping the stages of a pass over frames. With one thread for Polars, they run in turn."""
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
 
 import polars as pl
 
 from mtfed.protocol.base import T
+
+_MAXIMUM_THREAD_COUNT = 8
+_Result = TypeVar("_Result")
+
+
+def map_ahead(function: Callable[[T], _Result], items: Sequence[T]) -> Iterator[_Result]:
+    """Like `map`, with the next results of many `items` computed on other threads."""
+    if (thread_count := min(pl.thread_pool_size(), len(items) // 4, _MAXIMUM_THREAD_COUNT)) < 2:
+        yield from map(function, items)
+        return
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures = deque[Future[_Result]]()
+        for item in items:
+            futures.append(executor.submit(function, item))
+            if len(futures) > 2 * thread_count:
+                yield futures.popleft().result()
+        yield from (future.result() for future in futures)
 
 
 def iterate_ahead(frames: Iterator[pl.DataFrame]) -> Iterator[pl.DataFrame]:

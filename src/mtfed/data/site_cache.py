@@ -6,6 +6,7 @@ refusal is therefore decided by a rebuild.
 """
 
 import contextlib
+import functools
 import io
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -19,8 +20,11 @@ from mtfed.data.event_pass import EventPass
 from mtfed.data.features.arrays import SiteDataset
 from mtfed.data.features.cache import CacheFile, open_cache, write_cache
 from mtfed.data.features.event_files import EventFiles
+from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.features.splicing import replace_subjects
+from mtfed.data.label_index import LabelIndex
 from mtfed.data.meds import directory as layout
-from mtfed.data.meds.file_index import FileIndex, find_changed_subjects
+from mtfed.data.meds.file_index import FileIndex, find_changed_subjects, read_all_rows
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import add_proposals, complete_rules, prepare_directory
 from mtfed.data.rules.proposals import Survey
@@ -38,6 +42,7 @@ _REBUILD_FRACTION = 0.5
 """The cache is rebuilt once the events that were read again are this fraction of all, to free their space."""
 _PREVIEW_FACTOR = 10
 _RECORD_NAME = "record"
+_TABLES_VERSION = 2
 
 
 class _Record(Struct, frozen=True, kw_only=True):
@@ -78,32 +83,29 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None, *, is_p
         if is_preview and reader.count_events() > _PREVIEW_FACTOR * INSPECTED_EVENT_COUNT:
             return _preview_site(source, reader)
     previous = _read_previous_load(source, reader, cache_directory)
-    index = FileIndex.read_files(
-        source.directory,
-        reader.event_files,
-        hashes_content=True,
-        previous_table=previous.tables["files"] if previous else None,
-    )
+    tables = previous.tables if previous else {}
+    index = FileIndex.read_files(source.directory, reader.event_files, read_all_rows, tables.get("files"))
     with contextlib.suppress(DataMismatchError):
         if previous and (updated := _update_cache(source, reader.copy(), index, previous, cache_directory)):
             return updated
     survey = _propose_rules(source, reader)
     with EventFiles.create_persistent(cache_directory) as files:
-        rows = read_site_rows(reader, source.task_types)
+        labels = LabelIndex.read_files(reader, source.task_types)
+        rows = labels.read_rows(reader)
         event_pass, row_hashes = (
             EventPass(reader, rows.rows, source.features, files),
             rows.rows.hash_subjects(),
         )
         dataset = assemble_site_dataset(reader, rows, event_pass, survey)
         record = _create_record(reader, 0, event_pass.rule_warnings)
-        tables = _collect_tables(index, row_hashes, event_pass)
+        tables = _collect_tables(index, row_hashes, event_pass) | labels.get_tables(reader)
         _store_load(source, reader, dataset, files, record, tables, cache_directory)
     return dataset
 
 
 def _preview_site(source: SiteSource, reader: MedsReader) -> SiteDataset:
     """Return all rows, but inspect only the events of a sample of the subjects, and store nothing."""
-    index = FileIndex.read_files(source.directory, reader.event_files, hashes_content=False)
+    index = FileIndex.read_files(source.directory, reader.event_files)
     selection = index.select_subjects(index.list_first_subjects(INSPECTED_EVENT_COUNT))
     reader, survey = reader.copy(selection), None
     if not source.policy.isolates_subjects:
@@ -141,7 +143,7 @@ def _update_cache(
     tables, record, survey = previous.tables, previous.record, None
     if not tables["files"]["subject_id"].is_in(index.table["subject_id"].implode()).all():
         return None  # An erased subject's events must leave the files.
-    subject_ids = find_changed_subjects(tables["files"], index.table, "content_hash")
+    subject_ids = index.find_changed_subjects(tables["files"])
     event_limit = _REBUILD_FRACTION * reader.count_events() - record.updated_event_count
     if (selection := index.select_subjects(subject_ids)).event_count > event_limit:
         return None
@@ -157,28 +159,40 @@ def _update_cache(
         reader.replace_rules(source.read_rules())
     if not _extends_rules(reader.rules, record):
         return None
-    rows = read_site_rows(reader, source.task_types)
+    labels, cached = (
+        LabelIndex.read_files(reader, source.task_types, tables),
+        previous.cache.read_dataset(maps_rows=True),
+    )
+    relabelled_ids = (
+        labels.find_changed_subjects(tables, cached.training.labels).append(subject_ids).unique().sort()
+    )
+    reader = reader.copy(index.select_subjects(relabelled_ids))
+    rows, is_relabelled = (
+        labels.read_rows(reader, relabelled_ids),
+        pl.col("subject_id").is_in(relabelled_ids.implode()),
+    )
     row_hashes = rows.rows.hash_subjects()
-    subject_ids = pl.concat(
-        [subject_ids, find_changed_subjects(tables["rows"], row_hashes, "row_hash")]
-    ).unique()
+    retimed_ids = find_changed_subjects(tables["rows"].filter(is_relabelled), row_hashes, "row_hash")
+    subject_ids = pl.concat([subject_ids, retimed_ids]).unique()
     if (selection := index.select_subjects(subject_ids)).event_count > event_limit:
         return None
-    reader, previous_table = reader.copy(selection), previous.cache.read_table()
-    assert previous.cache.header.event_files
+    reader, row_hashes = reader.copy(selection), pl.concat([tables["rows"].remove(is_relabelled), row_hashes])
+    assert previous.cache.header.event_files and isinstance(cached.training.features, EventFeatures)
     with EventFiles.open_persistent(cache_directory, previous.cache.header.event_files) as files:
         event_pass = EventPass(reader, rows.rows, source.features, files)
         is_changed = pl.col("subject_id").is_in(subject_ids.implode())
         outdated_ids = pl.concat([subject_ids, tables["timelines"].filter(is_changed)["timeline_id"]])
-        event_pass.builder.keep_subjects(previous_table.arrays, outdated_ids.to_numpy())
-        event_pass.profiler.restore_tables(tables, subject_ids)
+        event_pass.builder.keep_subjects(cached.training.features.table.arrays, outdated_ids.to_numpy())
+        event_pass.profiler.restore_tables(tables, subject_ids, relabelled_ids)
         event_pass.timeline_rows.append(tables["timelines"].remove(is_changed))
+        event_pass.other_subject_ids = row_hashes["subject_id"]
         reader.warnings += record.rule_warnings
-        dataset = assemble_site_dataset(reader, rows, event_pass, survey)
+        add_cached_rows = functools.partial(replace_subjects, cached, relabelled_ids.to_numpy())
+        dataset = assemble_site_dataset(reader, rows, event_pass, survey, add_cached_rows)
         record = _create_record(
             reader, record.updated_event_count + selection.event_count, record.rule_warnings
         )
-        tables = _collect_tables(index, row_hashes, event_pass)
+        tables = _collect_tables(index, row_hashes, event_pass) | labels.get_tables(reader)
         _store_load(source, reader, dataset, files, record, tables, cache_directory)
     return dataset
 
@@ -219,7 +233,7 @@ def _compute_reading_key(reader: MedsReader) -> Digest:
     directory, policy = reader.directory, reader.policy
     tasks = layout.list_excluded_tasks(directory, policy)
     tasks += layout.list_tasks(directory, policy) if policy.isolates_subjects else []
-    parts = [RELEASE, pl.__version__, reader.mapping.list_records(), reader.modifier_columns]
+    parts = [RELEASE, _TABLES_VERSION, pl.__version__, reader.mapping.list_records(), reader.modifier_columns]
     return hash_bytes(encode([*parts, list(map(ascii, tasks))]))
 
 

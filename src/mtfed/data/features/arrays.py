@@ -31,6 +31,19 @@ class Dataset:
     def row_count(self) -> int:
         return len(self.subject_ids)
 
+    @property
+    def has_moved_rows(self) -> bool:
+        """Whether the features have keys of their own, as rows with a timeline need."""
+        features = self.features
+        return (
+            isinstance(features, EventFeatures)
+            and self.row_count > 0
+            and not (
+                np.may_share_memory(self.subject_ids, features.subject_ids)
+                and np.may_share_memory(self.prediction_times, features.prediction_times)
+            )
+        )
+
     @cached_property
     def subject_index(self) -> SubjectIndex:
         return SubjectIndex(self.subject_ids, self.prediction_times)

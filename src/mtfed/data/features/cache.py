@@ -87,13 +87,14 @@ class CacheFile:
         with EventFiles.open_persistent(self._directory, self.header.event_files) as files:
             return files.create_table(**{name: array.copy() for name, array in arrays.items()})
 
-    def read_dataset(self) -> SiteDataset:
-        """Map the events and copy the rows."""
-        row_keys = [self._copy_array(f"rows/{name}") for name in _ROW_KEYS]
-        feature_keys = [self._copy_array(f"features/{name}") for name in self._list_names("features/")]
+    def read_dataset(self, *, maps_rows: bool = False) -> SiteDataset:
+        """Map the events. The rows are copied unless `maps_rows` is set."""
+        read_array = self._map_array if maps_rows else self._copy_array
+        row_keys = [read_array(f"rows/{name}") for name in _ROW_KEYS]
+        feature_keys = [read_array(f"features/{name}") for name in self._list_names("features/")]
         dataset = Dataset(
             features=EventFeatures(self.read_table(), *(feature_keys or row_keys)),
-            labels={task: self._copy_array(f"labels/{task}") for task in self._list_names("labels/")},
+            labels={task: read_array(f"labels/{task}") for task in self._list_names("labels/")},
             subject_ids=row_keys[0],
             prediction_times=row_keys[1],
         )
@@ -150,11 +151,7 @@ def write_cache(
         if not (event_files and name in ARRAY_TYPES)
     }
     arrays |= {f"rows/{name}": [getattr(part, name) for part in parts] for name in _ROW_KEYS}
-    if not all(
-        np.array_equal(getattr(part, name), getattr(part.features, name))
-        for part in parts
-        for name in _ROW_KEYS
-    ):
+    if any(part.has_moved_rows for part in parts):
         arrays |= {f"features/{name}": [getattr(part, name) for part in features] for name in _ROW_KEYS}
     arrays |= {f"labels/{task}": [part.labels[task] for part in parts] for task in dataset.training.labels}
     arrays |= {

@@ -1,9 +1,8 @@
 """Deciding whether a dataset fits the schema. The messages describe patients and must stay at the site."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-import numpy as np
 import polars as pl
 
 from mtfed.data.inspection.codes import inspect_codes
@@ -11,9 +10,10 @@ from mtfed.data.inspection.findings import COHORT_SUBJECT_COUNT, MINIMUM_DEFECT_
 from mtfed.data.inspection.profiling import DEFECT_FRACTION_LIMIT, Profile
 from mtfed.data.inspection.static_outcomes import inspect_static_events
 from mtfed.data.inspection.values import inspect_values
+from mtfed.data.labels.labelled_rows import list_highest_labels
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.rules.calendar import EPOCH_YEARS, is_midnight
+from mtfed.data.rules.calendar import EPOCH_YEARS
 from mtfed.data.rules.records import RULES_FILE
 from mtfed.protocol.errors import DataMismatchError, MissingRulesError
 
@@ -30,26 +30,25 @@ _TIME_ADVICE = (
 def inspect_profile(
     profile: Profile,
     directory: Path,
-    labels: Mapping[str, pl.DataFrame],
     policy: ReadPolicy,
     other_findings: Iterable[Finding],
 ) -> tuple[str, ...]:
-    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data.
-
-    `labels` has, for each task, each `subject_id` and its highest `label`.
-    """
+    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data."""
     if not profile.rows.height:
         return ()
-    outcomes = inspect_static_events(profile.static_events, labels, profile.features)
+    subjects = profile.rows.join(profile.subjects, "subject_id", "left")
+    outcomes = inspect_static_events(
+        profile.static_events, list_highest_labels(profile.rows), profile.features
+    )
     findings = [
-        *_inspect_subjects(profile),
+        *_inspect_subjects(subjects),
         *inspect_codes(profile),
         *_inspect_times(profile),
         *other_findings,
         # Under a budget, a refusal would be an exact test of the labels.
         *(Finding(finding.message) if policy.isolates_subjects else finding for finding in outcomes),
         *inspect_values(profile),
-        *_inspect_rows(profile),
+        *_inspect_rows(subjects),
     ]
     if reasons := [finding.reason for finding in findings if finding.reason]:
         sentences = [f"{finding.message}." for finding in findings if finding.reason]
@@ -63,16 +62,14 @@ def inspect_profile(
     return tuple(finding.message for finding in findings)
 
 
-def _inspect_subjects(profile: Profile) -> Iterator[Finding]:
+def _inspect_subjects(subjects: pl.DataFrame) -> Iterator[Finding]:
     """Find the subjects whose events are missing, as after an incomplete copy."""
-    subjects = profile.rows["subject_id"].rle().struct.unnest().rename({"value": "subject_id"})
-    subjects = subjects.join(profile.subjects, on="subject_id", how="left")
-    timed_count = pl.col("timed_count")
+    timed_count, row_count = pl.col("timed_count"), subjects["row_count"].sum()
     absent = subjects.filter(timed_count.is_null())
     limit = max(_ABSENT_FRACTION_LIMIT * subjects.height, MINIMUM_DEFECT_COUNT)
     advice = "complete the event files, or correct the subject IDs"
     if absent.height:
-        message = f"{absent['len'].sum()} of {profile.rows.height} rows have no event in data/"
+        message = f"{absent['row_count'].sum()} of {row_count} rows have no event in data/"
         if absent.height >= limit:
             yield Finding(f"{message}; {advice}", "missing_events")
         else:
@@ -87,40 +84,30 @@ def _inspect_subjects(profile: Profile) -> Iterator[Finding]:
     if without_results.height >= limit and low_count >= _DENSE_EVENT_COUNT:
         suffix = f"although most other subjects have at least {low_count:g}"
         if static.height >= limit:
-            message = f"{static['len'].sum()} of {profile.rows.height} rows have no event with a time"
+            message = f"{static['row_count'].sum()} of {row_count} rows have no event with a time"
             yield Finding(f"{message}, {suffix}; {advice}", "missing_events")
         else:
             yield Finding(
-                f"the timed events of {without_results['len'].sum()} of {profile.rows.height} rows have no "
+                f"the timed events of {without_results['row_count'].sum()} of {row_count} rows have no "
                 f"code of the schema, {suffix}; make sure that the export has all of their results"
             )
 
 
-def _inspect_rows(profile: Profile) -> Iterator[Finding]:
+def _inspect_rows(subjects: pl.DataFrame) -> Iterator[Finding]:
     """Find the rows whose subjects' events all follow the prediction time, or have other codes."""
-    runs = profile.rows["subject_id"].rle().struct.unnest().rename({"value": "subject_id"})
-    subjects = runs.join(profile.subjects, "subject_id", "left", maintain_order="left")
-    times, row_counts = profile.rows["prediction_time"].to_numpy(), subjects["len"].cast(pl.Int64).to_numpy()
-
-    def count_rows(compare: np.ufunc, column: str) -> pl.Series:
-        """Count each subject's rows whose prediction time compares so with its time in `column`."""
-        is_counted = compare(times, np.repeat(subjects[column].to_numpy(), row_counts))
-        return pl.Series(np.add.reduceat(is_counted, row_counts.cumsum() - row_counts, dtype=np.int64))
-
     # A subject who was admitted and never tested has no event of the schema at any time.
-    early, untested, static_count = pl.col("early"), pl.col("untested"), pl.col("static_count")
-    counts = subjects.with_columns(
-        early=count_rows(np.less, "minimum_time"),
-        untested=count_rows(np.greater_equal, "minimum_unmatched_time"),
-    ).select(
+    early, untested, static_count = pl.col("early_count"), pl.col("untested_count"), pl.col("static_count")
+    counts = subjects.select(
+        "row_count",
+        "midnight_count",
         early,
-        empty=pl.when(pl.col("minimum_time").is_null()).then(pl.col("len") - untested).otherwise(early)
+        empty=pl.when(pl.col("minimum_time").is_null()).then(pl.col("row_count") - untested).otherwise(early)
         * (static_count.fill_null(0) == 0),
         untested=untested * (static_count + pl.col("timed_count") == 0),
     )
-    early_count, empty_count, untested_count = counts.sum().row(0)
-    row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
-    if profile.rows.select(is_midnight(pl.col("prediction_time")).all()).item():
+    row_count, midnight_count, early_count, empty_count, untested_count = counts.sum().row(0)
+    advice = "check the codes, subject IDs and times"
+    if midnight_count == row_count:
         advice += (
             ". An event that has only a date is unknown until that day ends; to use the events of a label's "
             "own date, import the labels with --prediction-date end"

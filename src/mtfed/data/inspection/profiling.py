@@ -9,7 +9,7 @@ import polars as pl
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.grouping import count_subjects
-from mtfed.data.labels.rows import ROW_KEY
+from mtfed.data.labels.labelled_rows import LabelledRows
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.event_times import NO_TIME, PLACEHOLDER
 from mtfed.data.rules.mapping import CodeMapping
@@ -37,7 +37,7 @@ class Profile:
     """The codes that the mapping produces and the schema lacks."""
     mapping: CodeMapping
     rows: pl.DataFrame
-    """`ROW_KEY` of the rows to train on or to score, in sorted order."""
+    """`LabelledRows.summarize_subjects` of the rows to train on or to score."""
     subjects: pl.DataFrame
     """One row per subject that has an event. Only `minimum_unmatched_time` covers other codes."""
     series: pl.DataFrame
@@ -58,13 +58,14 @@ class Profile:
     @property
     def absent_subject_ids(self) -> pl.Series:
         """The subjects of `rows` that have no event at all."""
-        subject_ids = self.rows["subject_id"].rle().struct.field("value")
+        subject_ids = self.rows["subject_id"]
         return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
 
 
 class EventProfiler:
-    def __init__(self, features: Sequence[FeatureSpec], mapping: CodeMapping, rows: pl.DataFrame) -> None:
-        self._features, self._mapping, self._rows = features, mapping, rows.select(ROW_KEY)
+    def __init__(self, features: Sequence[FeatureSpec], mapping: CodeMapping) -> None:
+        self._features, self._mapping = features, mapping
+        self._rows: list[pl.DataFrame] = []
         code_index = pl.col("code_index")
         self._mean = pl.lit(pl.Series([spec.mean for spec in features], dtype=pl.Float64)).gather(code_index)
         self._std = pl.lit(pl.Series([spec.std for spec in features], dtype=pl.Float64)).gather(code_index)
@@ -82,10 +83,20 @@ class EventProfiler:
     def get_tables(self) -> dict[str, pl.DataFrame]:
         """Return the state that `restore_tables` needs, after `build_profile`."""
         tables = {name: totals.merge_tables() for name, totals in self._list_totals().items()}
-        return tables | {"static_events": pl.concat(self._static_events), "hash_limits": self._hash_limits}
+        return tables | {
+            "static_events": pl.concat(self._static_events),
+            "hash_limits": self._hash_limits,
+            "row_summaries": self._rows[0],
+        }
 
-    def restore_tables(self, tables: Mapping[str, pl.DataFrame], changed_ids: pl.Series) -> None:
-        """Continue from `tables`. Those by code cannot omit the earlier events of `changed_ids`."""
+    def restore_tables(
+        self, tables: Mapping[str, pl.DataFrame], changed_ids: pl.Series, relabelled_ids: pl.Series
+    ) -> None:
+        """Continue from `tables`, without the events of `changed_ids` and the rows of `relabelled_ids`.
+
+        The tables by code cannot omit the earlier events.
+        """
+        self._rows = [tables["row_summaries"].remove(pl.col("subject_id").is_in(relabelled_ids.implode()))]
         is_changed = pl.col("subject_id").is_in(changed_ids.implode())
         for name, totals in self._list_totals().items():
             totals.replace_tables(
@@ -190,7 +201,11 @@ class EventProfiler:
         )
         return sample
 
-    def build_profile(self) -> Profile:
+    def build_profile(self, rows: LabelledRows) -> Profile:
+        subjects = self._subjects.merge_tables()
+        self._rows = [
+            pl.concat([rows.summarize_subjects(subjects), *self._rows], how="diagonal", rechunk=True)
+        ]
         matcher, mapping = CodeMatcher(self._features), self._mapping
         verified_indexes = map(matcher.find_index, mapping.list_verified_codes(has_times=False))
         mapped_codes = {rule.code for rule in mapping.list_rules() if rule.code}
@@ -201,8 +216,8 @@ class EventProfiler:
             verified_indexes=frozenset(index for index in verified_indexes if index is not None),
             unknown_mapped_codes=sorted(code for code in mapped_codes if matcher.find_index(code) is None),
             mapping=mapping,
-            rows=self._rows,
-            subjects=self._subjects.merge_tables(),
+            rows=self._rows[0],
+            subjects=subjects,
             series=self._sample_series(),
             time_counts=self._times.merge_tables().sort("code_index"),
             readings=readings,

@@ -134,10 +134,10 @@ def inspect_modifiers(profile: Profile, reader: MedsReader) -> Iterator[Finding]
             )
 
 
-def inspect_zone(profile: Profile, reader: MedsReader, *, has_dated_rows: bool) -> Iterator[Finding]:
+def inspect_zone(profile: Profile, reader: MedsReader) -> Iterator[Finding]:
     names = reader.zones.names
     is_open = (len(names) > 1 or names == ("UTC",)) and not reader.zones.is_stated
-    if is_open and (has_dated_rows or profile.readings["date_count"].sum()):
+    if is_open and (profile.rows["date_count"].sum() or profile.readings["date_count"].sum()):
         assumption = {("UTC",): "are days of UTC", EXTREME_ZONES: "may be in any zone"}.get(
             names, f"may be in {format_codes(names)}"
         )

@@ -9,7 +9,10 @@ import polars as pl
 from numpy.typing import NDArray
 
 from mtfed.data.labels.rows import DATE_FLAG_COLUMN, ROW_IDENTITY, expand_ranges
+from mtfed.data.rules.calendar import is_midnight
 from mtfed.runtime.compilation import compile_kernel
+
+_LABEL_PREFIX = "label/"
 
 
 @dataclass(frozen=True)
@@ -73,14 +76,47 @@ class LabelledRows:
         sums = np.add.reduceat(hashes, self._subjects["start"].to_numpy())
         return self._subjects.select("subject_id", row_hash=sums)
 
-    def summarize_labels(self) -> dict[str, pl.DataFrame]:
-        """Return, for each task with labels, each `subject_id` and its highest `label`."""
-        starts = self._subjects["start"].to_numpy()
-        tables = {
-            task: self._subjects.select("subject_id", label=np.fmax.reduceat(values, starts)).drop_nans()
-            for task, values in self.labels.items()
-        }
-        return {task: table for task, table in tables.items() if table.height}
+    def summarize_subjects(self, first_events: pl.DataFrame) -> pl.DataFrame:
+        """Return all that the inspection needs of each subject's rows, with its highest label of each task.
+
+        `first_events` has `subject_id`, `minimum_time` and `minimum_unmatched_time`. `early_count` and
+        `untested_count` count the rows before the first, and those from the second on.
+        """
+        starts, row_counts = (self._subjects[name].to_numpy() for name in ("start", "row_count"))
+        subjects = self._subjects.join(first_events, "subject_id", "left", maintain_order="left")
+        times = self.keys["prediction_time"].to_numpy()
+
+        def count_rows(is_counted: NDArray[np.bool_]) -> NDArray[np.int64]:
+            return np.add.reduceat(is_counted, starts, dtype=np.int64)
+
+        flags = self.keys.select(
+            is_midnight(pl.col("prediction_time")).alias("midnight_count"),
+            (pl.col(DATE_FLAG_COLUMN) if DATE_FLAG_COLUMN in self.keys else pl.lit(False)).alias(
+                "date_count"
+            ),
+        )
+        return subjects.select(
+            "subject_id",
+            "row_count",
+            *(pl.Series(column.name, count_rows(column.to_numpy())) for column in flags),
+            *(
+                pl.Series(_LABEL_PREFIX + task, np.fmax.reduceat(values, starts), nan_to_null=True)
+                for task, values in self.labels.items()
+            ),
+            early_count=count_rows(times < np.repeat(subjects["minimum_time"].to_numpy(), row_counts)),
+            untested_count=count_rows(
+                times >= np.repeat(subjects["minimum_unmatched_time"].to_numpy(), row_counts)
+            ),
+        )
+
+
+def list_highest_labels(summary: pl.DataFrame) -> dict[str, pl.DataFrame]:
+    """Return, for each task with labels in a result of `summarize_subjects`, `subject_id` and `label`."""
+    return {
+        column.name.removeprefix(_LABEL_PREFIX): summary.select("subject_id", label=column).drop_nulls()
+        for column in summary
+        if column.name.startswith(_LABEL_PREFIX) and column.count()
+    }
 
 
 def _encode_keys(keys: pl.DataFrame) -> tuple[NDArray[np.int64], NDArray[np.int64]]:

@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from mtfed.data.meds.directory import METADATA_FILE
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.pipeline import map_ahead
 from mtfed.data.rules.normalization import STORED_SCHEMA
 from mtfed.data.rules.zones import compute_offsets
 from mtfed.data.sources.csv.table import normalize_column_name
@@ -216,12 +217,22 @@ def _has_contiguous_subjects(files: Sequence[ParquetReader]) -> bool:
     if any(file.delta for file in files):  # A query has no fixed order.
         return False
     runs = [pl.Series("subject_id", dtype=pl.Int64)]
-    for batch in (batch for file in files for batch in file.iterate_batches(["subject_id"])):
-        runs.append(batch["subject_id"].drop_nulls().rle().struct.field("value").alias("subject_id"))
-        if runs[-1].n_unique() < len(runs[-1]):
+    for file_runs in map_ahead(_list_subject_runs, files):
+        if file_runs is None:
             return False
+        runs += file_runs
     subject_ids = pl.concat(runs)
     return subject_ids.n_unique() == len(subject_ids.rle())
+
+
+def _list_subject_runs(file: ParquetReader) -> list[pl.Series] | None:
+    """Return the `subject_id` of each run of rows of each batch, or None if a batch repeats one."""
+    runs = []
+    for batch in file.iterate_batches(["subject_id"]):
+        runs.append(batch["subject_id"].drop_nulls().rle().struct.field("value").alias("subject_id"))
+        if runs[-1].n_unique() < len(runs[-1]):
+            return None
+    return runs
 
 
 def _merge_adjacent_batches(batches: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

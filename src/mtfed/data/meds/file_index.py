@@ -1,10 +1,9 @@
-"""Which event files have which subjects, so that a part of a large directory can be read by itself."""
+"""Which files have which subjects, so that a part of a large directory can be read by itself."""
 
 import functools
 import operator
 import zlib
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,22 +11,35 @@ import polars as pl
 
 from mtfed.data.meds.directory import compute_files_fingerprint
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
+from mtfed.data.pipeline import map_ahead
 from mtfed.runtime.progress import track_progress
 
 _SCHEMA = pl.Schema(
     {"file_key": pl.UInt64, "subject_id": pl.Int64, "event_count": pl.Int64, "content_hash": pl.UInt64}
 )
-_MAXIMUM_THREAD_COUNT = 8
 _HASH_DIVISOR = 2**20
 """It leaves room for the sum of a subject's hashes."""
+
+
+RowReader = Callable[[ParquetReader], Iterable[pl.DataFrame]]
+
+
+def read_subject_ids(file: ParquetReader) -> Iterator[pl.DataFrame]:
+    return file.iterate_batches(["subject_id"])
+
+
+def read_all_rows(file: ParquetReader) -> Iterator[pl.DataFrame]:
+    return file.iterate_batches(["subject_id"], sorted(file.column_types.keys() - {"subject_id"}))
 
 
 @dataclass(frozen=True)
 class Selection:
     subject_ids: pl.Series
     subject_ids_by_path: dict[Path, pl.Series]
-    """For each event file that has rows of them."""
+    """For each file that has rows of them."""
     event_count: int
+    is_partial: bool
+    """Whether the files have other subjects."""
 
 
 @dataclass(frozen=True)
@@ -42,11 +54,10 @@ class FileIndex:
         cls,
         directory: Path,
         files: Sequence[ParquetReader],
-        *,
-        hashes_content: bool,
+        read_rows: RowReader = read_subject_ids,
         previous_table: pl.DataFrame | None = None,
     ) -> "FileIndex":
-        """Only the files that `previous_table` lacks are read."""
+        """Only the files that `previous_table` lacks are read. `read_rows` gives the content to hash."""
         files_by_key = {
             int(compute_files_fingerprint(directory, [file.path])[:16], 16): file for file in files
         }
@@ -54,15 +65,27 @@ class FileIndex:
         table = _SCHEMA.to_frame() if previous_table is None else previous_table
         tables = [table.filter(pl.col("file_key").is_in(keys.implode()))]
         new_keys = sorted(files_by_key.keys() - set(tables[0]["file_key"].unique()))
-        with ThreadPoolExecutor(min(pl.thread_pool_size(), _MAXIMUM_THREAD_COUNT)) as executor:
-            results = executor.map(lambda key: _index_file(files_by_key[key], key, hashes_content), new_keys)
-            tables += track_progress("Indexing event files", results, len(new_keys))
+        results = map_ahead(lambda key: _index_file(files_by_key[key], key, read_rows), new_keys)
+        tables += track_progress("Indexing files", results, len(new_keys))
         return cls(pl.concat(tables, rechunk=True), {key: file.path for key, file in files_by_key.items()})
+
+    def find_changed_subjects(self, previous_table: pl.DataFrame | None) -> pl.Series:
+        """Compare only the files that one of the indexes lacks."""
+        if previous_table is None:
+            return self.table["subject_id"].unique()
+        tables = (previous_table, self.table)
+        old, new = (
+            table.remove(pl.col("file_key").is_in(other["file_key"].rle().struct.field("value").implode()))
+            for table, other in (tables, tables[::-1])
+        )
+        return find_changed_subjects(old, new, "content_hash")
 
     def select_subjects(self, subject_ids: pl.Series) -> Selection:
         entries = self.table.filter(pl.col("subject_id").is_in(subject_ids.implode()))
         parts = {self.paths[key]: part["subject_id"] for (key,), part in entries.group_by("file_key")}
-        return Selection(subject_ids, parts, int(entries["event_count"].sum()))
+        return Selection(
+            subject_ids, parts, int(entries["event_count"].sum()), entries.height < self.table.height
+        )
 
     def list_first_subjects(self, event_count: int) -> pl.Series:
         """List the subjects that have the first `event_count` events of the files."""
@@ -78,12 +101,11 @@ def find_changed_subjects(previous: pl.DataFrame, current: pl.DataFrame, column:
     return pairs.filter(pl.col(column).ne_missing(pl.col(f"{column}_right")))["subject_id"]
 
 
-def _index_file(file: ParquetReader, key: int, hashes_content: bool) -> pl.DataFrame:
-    columns = sorted(name for name in file.column_types if name != "subject_id") if hashes_content else []
+def _index_file(file: ParquetReader, key: int, read_rows: RowReader) -> pl.DataFrame:
     tables = [_SCHEMA.to_frame()]
-    for batch in file.iterate_batches(["subject_id"], columns):
+    for batch in read_rows(file):
         with translate_errors(file.path):
-            hashes = _hash_rows(batch) if hashes_content else pl.lit(0, pl.UInt64)
+            hashes = _hash_rows(batch) if batch.width > 1 else pl.lit(0, pl.UInt64)
             entries = batch.select("subject_id", content_hash=hashes).drop_nulls().group_by("subject_id")
             table = entries.agg(pl.sum("content_hash"), event_count=pl.len())
         tables.append(table.with_columns(file_key=pl.lit(key, pl.UInt64)).select(*_SCHEMA).cast(_SCHEMA))

@@ -2,7 +2,7 @@
 
 import copy
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import polars as pl
@@ -25,9 +25,9 @@ from mtfed.data.meds.events import (
     read_modifier_columns,
 )
 from mtfed.data.meds.file_index import Selection
-from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.meds.parquet import BATCH_ROW_COUNT, ParquetReader, read_table, translate_errors
 from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
-from mtfed.data.pipeline import iterate_ahead
+from mtfed.data.pipeline import iterate_ahead, map_ahead
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules import calendar
 from mtfed.data.rules.mapping import CodeMapping, read_directory_mapping
@@ -67,6 +67,8 @@ class MedsReader:
         self.directory, self.policy = directory, policy
         self._rules, self.temporary_directory = rules, temporary_directory
         self.warnings: list[str] = []
+        self.skipped_ids = pl.Series("subject_id", dtype=pl.Int64)
+        """The subjects of the rows that `remove_placeholder_rows` has removed."""
         self._zone_check = TimeZoneCheck()
         self.selection: Selection | None = None
 
@@ -138,13 +140,13 @@ class MedsReader:
                 for file in files
                 if (ids := selection.subject_ids_by_path.get(file.path)) is not None
             ]
-        batches = (
-            batch
-            for file in files
-            for batch in iterate_file_events(
-                file, self._zone_check, self.modifier_columns, self.rules.stated.ignored_columns
-            )
-        )
+        columns = self.modifier_columns, self.rules.stated.ignored_columns
+
+        def read_batches(file: ParquetReader) -> Iterable[pl.DataFrame]:
+            batches = iterate_file_events(file, self._zone_check, *columns)
+            return list(batches) if file.row_count <= BATCH_ROW_COUNT else batches
+
+        batches = (batch for batches in map_ahead(read_batches, files) for batch in batches)
         frames = group_subjects(files, batches, self.temporary_directory)
         total = selection.event_count if selection else self.count_events()
         return track_progress("Reading events", iterate_ahead(frames), total, count_items=len)
@@ -161,6 +163,7 @@ class MedsReader:
             )
             is_placeholder |= calendar.is_past_placeholder(time, pl.lit(last_times["last_time"]))
         if (skipped := rows.filter(is_placeholder)).height:
+            self.skipped_ids = pl.concat([self.skipped_ids, skipped["subject_id"].unique()])
             message = (
                 f"{skipped.height} {description} are skipped: their prediction_time is a placeholder date"
             )
@@ -177,30 +180,32 @@ class MedsReader:
                 tables.append(summarize_subjects(events, is_birth(pl.col("code"))).select(tables[0].columns))
         return pl.concat(tables)
 
-    def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
+    def read_label_rows(self, paths: Sequence[Path], selection: Selection | None = None) -> pl.DataFrame:
         """Read `ROW_IDENTITY` and the numeric and Boolean value columns of one task's files at `paths`."""
-        tables = [self.mark_timed_rows(ROW_SCHEMA.to_frame())]
-        files = list(map(ParquetReader, paths))
-        if (count := sum(file.row_count for file in files)) > MAXIMUM_LABEL_COUNT:
-            raise DataError(f"{paths[0].parent} has {count:,} rows; the limit is {MAXIMUM_LABEL_COUNT:,}")
-        for file in track_progress("Reading labels", files, len(files)):
-            if not file.row_count:
-                continue
-            stored = pl.concat(file.iterate_batches(ROW_KEY, _LABEL_VALUE_COLUMNS))
-            for column in ROW_KEY:
-                if null_count := stored[column].null_count():
-                    raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
-            rows = stored.with_columns(self._zone_check.convert_times(file, stored["prediction_time"]))
-            if self._has_local_days:
-                kinds = read_label_kinds(file, stored)
-                kinds = (
-                    kinds if file.get_zone("prediction_time") in (None, "UTC") else kinds.fill_null(INSTANT)
+
+        def read_rows(file: ParquetReader) -> pl.DataFrame:
+            rows = self.read_label_file(file)
+            if selection and selection.is_partial:
+                return rows.filter(
+                    pl.col("subject_id").is_in(selection.subject_ids_by_path[file.path].implode())
                 )
-                rows = rows.with_columns(
-                    select_date_flag(rows, kinds, self.zones, self.rules.stated.label_midnight)
-                )
-            tables.append(rows)
-        return pl.concat(tables, how="diagonal_relaxed")
+            return rows
+
+        files = open_label_files(paths)
+        tables = track_progress("Reading labels", map_ahead(read_rows, files), len(files))
+        return pl.concat([self.mark_timed_rows(ROW_SCHEMA.to_frame()), *tables], how="diagonal_relaxed")
+
+    def read_label_file(self, file: ParquetReader) -> pl.DataFrame:
+        stored = pl.concat(file.iterate_batches(ROW_KEY, _LABEL_VALUE_COLUMNS))
+        for column in ROW_KEY:
+            if null_count := stored[column].null_count():
+                raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
+        rows = stored.with_columns(self._zone_check.convert_times(file, stored["prediction_time"]))
+        if not self._has_local_days:
+            return rows
+        kinds = read_label_kinds(file, stored)
+        kinds = kinds if file.get_zone("prediction_time") in (None, "UTC") else kinds.fill_null(INSTANT)
+        return rows.with_columns(select_date_flag(rows, kinds, self.zones, self.rules.stated.label_midnight))
 
     @property
     def _has_local_days(self) -> bool:
@@ -223,13 +228,18 @@ class MedsReader:
             is_binary = all(column.cast(pl.Float64).drop_nans().is_in([0.0, 1.0]).all() for column in columns)
         return "binary" if is_binary else "regression"
 
-    def read_labels(self, task: str, task_type: str) -> pl.DataFrame:
+    def read_labels(self, task: str, task_type: str, selection: Selection | None = None) -> pl.DataFrame:
         """Read the distinct labels of `task` as `ROW_IDENTITY` and `label`, without null and NaN labels."""
         path = self.directory / layout.LABELS_DIRECTORY / task
-        table = self.read_label_rows(layout.list_label_files(self.directory, task))
+        paths = (
+            sorted(selection.subject_ids_by_path)
+            if selection
+            else layout.list_label_files(self.directory, task)
+        )
+        table = self.read_label_rows(paths, selection)
         label_columns = TASK_TYPES[task_type].label_columns
         columns = [name for name in label_columns if name in table and table[name].count()]
-        if not columns and table.height:
+        if not columns and table.height and not (selection and selection.is_partial):
             expected = " or ".join(label_columns)
             raise DataError(f"{path}: a {task_type} task needs values in column {expected}")
         with translate_errors(path):
@@ -291,6 +301,14 @@ class MedsReader:
                     split = name.replace_strict(layout.SPLITS_BY_NAME, default=None)
                     for batch in file.iterate_batches(["subject_id", column]):
                         yield batch.unique().select("subject_id", split=split).drop_nulls()
+
+
+def open_label_files(paths: Sequence[Path]) -> list[ParquetReader]:
+    """Return those of one task's files that have rows, or refuse too many rows."""
+    files = [file for file in map(ParquetReader, paths) if file.row_count]
+    if (count := sum(file.row_count for file in files)) > MAXIMUM_LABEL_COUNT:
+        raise DataError(f"{paths[0].parent} has {count:,} rows; the limit is {MAXIMUM_LABEL_COUNT:,}")
+    return files
 
 
 def add_zone_facts(
