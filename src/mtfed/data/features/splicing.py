@@ -52,7 +52,7 @@ def _replace_rows(previous: Dataset, subject_ids: NDArray[np.int64], replacement
         )
         for task, values in replacement.labels.items()
     }
-    return Dataset(EventFeatures(replacement.features.table, *feature_keys), labels, *row_keys)
+    return Dataset(EventFeatures(replacement.features.table, *feature_keys), labels, row_keys[0], row_keys[1])
 
 
 @compile_kernel

@@ -80,7 +80,8 @@ def sum_path_terms(
         return {
             "path_center": sum_inputs(weights, torch.zeros(FILTER_COUNT * batch.code_count), "path_center")
         }
-    outputs, projections = compute_fold_outputs(path, inputs)[rows].split(FOLD_COUNT, dim=1)
+    outputs = compute_fold_outputs(path, inputs)[rows]
+    outputs, projections = outputs[:, :FOLD_COUNT], outputs[:, FOLD_COUNT:]
     errors = loss.compute_gradients(outputs, targets[:, None]) * (folds[:, None] != torch.arange(FOLD_COUNT))
     squares = (projections / state.input_norm).square() / get_moment_unit(batch.code_count)
     shift = functional.pad(-path[CENTER_ROW, WEIGHT_INDEXES] / state.input_norm, (0, 1), value=BIAS_INPUT)
