@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -16,15 +17,15 @@ import psutil
 
 from benchmarks.speed.cluster import update_federation
 from mtfed.simulation.synthetic.large_cohort import HOURLY_TASK, SHARD_STAY_COUNT, TASK_NAMES, LargeCohort
-from mtfed.site.state import SiteState
-from mtfed.site.versions.store import read_installed_version
+from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.site.versions.store import InstalledVersion
 
 ADMISSION_COUNT, INPATIENT_COUNT, READMISSION_COUNT = 1000, 1500, 300
 """A night has that many new stays, and a day's events of the latest stays and of random earlier patients."""
 _NIGHT_EVENT_COUNT = 40
 _LABEL_FRACTIONS = dict.fromkeys(TASK_NAMES[:5], 1.0) | {"pulmonary_embolism": 0.05}
 _SMALL_STAY_COUNT = 2500
-_POLL_SECONDS = 0.1
+_POLL_SECONDS = 0.25
 
 
 class SiteBenchmark(contextlib.ExitStack):
@@ -76,7 +77,7 @@ class SiteBenchmark(contextlib.ExitStack):
             if name == "large":  # As text, so that another release can read the file.
                 path = self._state.configuration_path
                 path.write_text(
-                    path.read_text().replace("thread_count = 1", f"thread_count = {thread_count}")
+                    re.sub(r"thread_count = \d+", f"thread_count = {thread_count}", path.read_text())
                 )
             self._site = self._start_process("site", "run", "--state-directory", state)
         self._measure_running_site("first version", lambda: self._read_version() >= 1)
@@ -119,7 +120,7 @@ class SiteBenchmark(contextlib.ExitStack):
         rows = pl.scan_parquet(self._data_directory / "labels" / HOURLY_TASK).select(
             "subject_id", "prediction_time"
         )
-        for row_count in (1, 1_000_000):
+        for row_count in (1, 1_000_000, 5_000_000):
             rows.tail(row_count).collect().write_parquet(index_path)
             options = [
                 "--index",
@@ -148,7 +149,7 @@ class SiteBenchmark(contextlib.ExitStack):
         _measure_process(title, self._site, is_finished)
 
     def _read_version(self) -> int:
-        installed = read_installed_version(self._state, self._state.read_epoch())
+        installed = read_recomputable_file(self._state.installed_version_path, InstalledVersion)
         return installed.record.version if installed else -1
 
 

@@ -13,9 +13,14 @@ _MAXIMUM_THREAD_COUNT = 8
 _Result = TypeVar("_Result")
 
 
+def count_threads() -> int:
+    """Return how many files to read or write at a time."""
+    return min(pl.thread_pool_size(), _MAXIMUM_THREAD_COUNT)
+
+
 def map_ahead(function: Callable[[T], _Result], items: Sequence[T]) -> Iterator[_Result]:
     """Like `map`, with the next results of many `items` computed on other threads."""
-    if (thread_count := min(pl.thread_pool_size(), len(items) // 4, _MAXIMUM_THREAD_COUNT)) < 2:
+    if (thread_count := min(count_threads(), len(items) // 4)) < 2:
         yield from map(function, items)
         return
     with ThreadPoolExecutor(thread_count) as executor:

@@ -156,10 +156,12 @@ class _SiteLoop:
         if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
             reason = self._trainer_failure.reason if self._trainer_failure else None
         self._client.egress.failure_reason = reason
-        description = self._progress.describe_stall() or (str(failure) if failure else None)
+        stall = self._progress.describe_stall()
+        description = stall or (str(failure) if failure else None)
         if (error := self._client.connection_error) is not None:
             description = f"the running site's requests fail: {error}"
-        self._recorder.set_blocking_error(description)
+        is_loading = description == stall and self._progress.phase is Phase.LOADING
+        self._recorder.set_blocking_error(description, is_routine=is_loading)
 
     async def _synchronize_federation(self) -> FederationResponse:
         """Fetch the federation: at the start, after a failure and when its tasks or model change."""

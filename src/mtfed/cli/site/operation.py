@@ -36,7 +36,7 @@ def enroll_site(
 
     Nothing that derives from the data is sent until `mtfed site run`.
     """
-    limit_threads(state_directory)
+    limit_threads(state_directory, data_directory)
     from mtfed.site.commands import enrollment
 
     try:

@@ -48,9 +48,8 @@ class Dataset:
     def subject_index(self) -> SubjectIndex:
         return SubjectIndex(self.subject_ids, self.prediction_times)
 
-    def count_subjects(self, rows: NDArray[np.integer] | NDArray[np.bool_]) -> int:
-        is_counted = np.zeros(self.row_count, np.bool_)
-        is_counted[rows] = True
+    def count_subjects(self, is_counted: NDArray[np.bool_]) -> int:
+        """Count the subjects that have a row where `is_counted` is true."""
         return int(np.count_nonzero(self.subject_index.count_rows(is_counted)))
 
     def get_label_counts(self) -> dict[str, int]:

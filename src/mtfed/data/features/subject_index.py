@@ -5,6 +5,8 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from mtfed.runtime.compilation import compile_kernel
+
 Rows = NDArray[np.intp]
 
 
@@ -42,7 +44,7 @@ class SubjectIndex:
     def count_rows(self, is_counted: NDArray[np.bool_]) -> NDArray[np.int32]:
         """Return each subject's number of the rows where `is_counted` is true."""
         values = is_counted if self._order is None else is_counted[self._order]
-        return np.add.reduceat(values, self._starts, dtype=np.int32)
+        return _sum_runs(np.ascontiguousarray(values).view(np.uint8), self.row_counts)
 
     def sample_subjects(self, labels: NDArray[np.float32], limit: int) -> Rows:
         """Return the first `limit` labelled subjects by a hash of their IDs.
@@ -54,6 +56,16 @@ class SubjectIndex:
 
     def __len__(self) -> int:
         return len(self.subject_ids)
+
+
+@compile_kernel
+def _sum_runs(values: NDArray[np.uint8], lengths: Rows) -> NDArray[np.int32]:
+    """`np.add.reduceat` is ten times slower, because it converts the values first."""
+    sums, start = np.empty(len(lengths), np.int32), 0
+    for index, length in enumerate(lengths):
+        sums[index] = values[start : start + length].sum()
+        start += length
+    return sums
 
 
 def merge_indexes(parts: Iterable[Rows]) -> Rows:

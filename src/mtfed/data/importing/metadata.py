@@ -19,11 +19,12 @@ def read_stored_codes(update: Update, shards: ShardSet) -> pl.Series:
     """Another tool's table of codes may be incomplete until an import has extended it."""
     if (path := update.find_file(layout.CODES_FILE)) and list_batch_numbers(update.directory):
         return read_table(path, _CODE_SCHEMA)["code"].drop_nulls()
-    codes = pl.Series("code", dtype=pl.String)
-    for name in shards.index["name"].unique():
-        for frame in ParquetReader(update.directory / name).iterate_batches(["code"]):
-            codes = pl.concat([codes, frame["code"].cast(pl.String).drop_nulls().unique()]).unique()
-    return codes
+
+    def read_codes(name: str) -> pl.DataFrame:
+        batches = ParquetReader(update.directory / name).iterate_batches(["code"])
+        return pl.concat(batch.cast(pl.String).drop_nulls().unique() for batch in batches)
+
+    return shards.collect_distinct(read_codes, _CODE_SCHEMA)["code"]
 
 
 def stage_metadata(

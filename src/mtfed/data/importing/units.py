@@ -33,11 +33,18 @@ def read_stored_units(writer: BatchWriter, shards: ShardSet) -> pl.DataFrame:
         return read_table(path, UNIT_SCHEMA)
     may_be_liters = pl.col("text_value").str.contains(LITER_PATTERN)
     unit = pl.coalesce("unit", pl.when(may_be_liters).then(pl.lit(FLAG_OR_LITERS)), pl.lit(""))
-    units = UNIT_SCHEMA.to_frame()
-    for name in shards.index["name"].unique():
-        results = convert_rows(shards.read_shard(name).rows).drop_nulls(["code", "numeric_value"])
-        units = pl.concat([units, results.select("code", unit)]).unique()
-    return units.sort("code", "unit")
+
+    def read_units(name: str) -> pl.DataFrame:
+        rows = shards.read_shard(name).rows.select(pl.col("^(code|unit|text_value|numeric(al)?_value)$"))
+        return (
+            convert_rows(rows)
+            .select("code", unit, "numeric_value")
+            .drop_nulls()
+            .select("code", "unit")
+            .unique()
+        )
+
+    return shards.collect_distinct(read_units, UNIT_SCHEMA).sort("code", "unit")
 
 
 def check_units(

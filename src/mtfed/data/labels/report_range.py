@@ -45,4 +45,5 @@ def find_unreportable_tasks(training: Dataset, tasks: Mapping[str, TaskSettings]
 
 
 def _find_clipped_rows(dataset: Dataset, name: str, task: TaskSettings) -> NDArray[np.bool_]:
-    return np.abs(dataset.labels[name].astype(np.float64) - task.mean) > REPORTED_VALUE_LIMIT * task.std
+    labels, limit = dataset.labels[name], np.float64(REPORTED_VALUE_LIMIT * task.std)
+    return np.logical_or(labels < task.mean - limit, labels > task.mean + limit)

@@ -118,7 +118,7 @@ def _has_other_magnitude(
 ) -> bool:
     """Detect a factor beyond case mix and sampling error. A label of 0 is the same in every unit."""
     magnitudes = np.abs(values[values != 0])
-    subject_count = len(np.unique(subject_ids[values != 0]))
+    subject_count = len(np.unique(subject_ids[values != 0], return_counts=True)[0])  # It then sorts: faster.
     if not subject_count or (task.mean, task.std) == (0, 1):  # The default scaling describes no labels.
         return False
     # Each direction takes the estimates that are closest to each other, so that skew explains no ratio.

@@ -10,6 +10,7 @@ import polars as pl
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY
 from mtfed.data.meds.parquet import translate_errors
 from mtfed.data.meds_writer import write_table
+from mtfed.data.pipeline import count_threads
 from mtfed.data.store import batches
 from mtfed.data.store.batches import ChangeCounts
 from mtfed.data.store.facts import EventSource, complete_event_rows
@@ -29,7 +30,6 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 GROUP_ROW_COUNT = 2_000_000
 _MAXIMUM_SCAN_COUNT = 4
-_THREAD_COUNT = 4
 _SOURCE_LABEL_COLUMNS = ("utc_offset_seconds", "source_index", "source_line")
 
 
@@ -179,7 +179,7 @@ class BatchWriter:
     ) -> None:
         names = assignments["name"].unique(maintain_order=True).to_list()
         is_affected = pl.col("subject_id").is_in(assignments["subject_id"].implode()).fill_null(False)
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        with ThreadPoolExecutor(count_threads()) as executor:
             stored = dict(zip(names, executor.map(shards.read_shard, names), strict=True))
             affected = [
                 Shard(shard.rows.filter(is_affected), shard.column_types) for shard in stored.values()

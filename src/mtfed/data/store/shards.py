@@ -3,7 +3,7 @@
 A shard is small, so that changing one subject takes a time that does not depend on the directory's size.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -14,11 +14,14 @@ import pyarrow as pa
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
 from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.meds_writer import write_table
+from mtfed.data.pipeline import map_ahead
 from mtfed.data.store.facts import DATE, EXACT, INSTANT, NO_TIME, OFFSET, TIME_TYPE, select_event_time
 from mtfed.data.store.label_kinds import encode_label_kinds, read_label_kinds
 from mtfed.data.store.scratch import gather_rows
 from mtfed.data.store.updates import Update
+from mtfed.data.totals import Totals
 from mtfed.protocol.errors import DataError
+from mtfed.runtime.progress import track_progress
 
 SHARD_ROW_COUNT = 100_000
 INDEX_DIRECTORY = "batches/index"
@@ -231,17 +234,28 @@ class ShardSet:
         current_names = entries.join(files, files.columns, "semi")["name"]
         is_current = pl.col("name").is_in(current_names.implode())
         tables = [index if len(current_names) == entries.height else index.filter(is_current)]
-        for name in sorted(self._names - set(current_names)):
-            file = ParquetReader(self._update.find_file(name) or Path(name))
-            columns, time = ["subject_id", self._time_column], pl.col(self._time_column)
-            batches = (
-                batch.drop_nulls("subject_id").group_by("subject_id").agg(time.max())
-                for batch in file.iterate_batches(columns)
-            )
-            if file.row_count:
-                entries = self._describe_shard(name, pl.concat(batches), file.get_zone(self._time_column))
-                tables.append(entries.with_columns(row_count=pl.lit(file.row_count, pl.Int64)))
-        return pl.concat(tables)
+        names = sorted(self._names - set(current_names))
+        results = track_progress(f"Indexing {self.name}", map_ahead(self._index_shard, names), len(names))
+        return pl.concat([*tables, *results])
+
+    def _index_shard(self, name: str) -> pl.DataFrame:
+        file = ParquetReader(self._update.find_file(name) or Path(name))
+        if not file.row_count:
+            return _INDEX_SCHEMA.to_frame()
+        batches = (
+            batch.drop_nulls("subject_id").group_by("subject_id").agg(pl.max(self._time_column))
+            for batch in file.iterate_batches(["subject_id", self._time_column])
+        )
+        entries = self._describe_shard(name, pl.concat(batches), file.get_zone(self._time_column))
+        return entries.with_columns(row_count=pl.lit(file.row_count, pl.Int64))
+
+    def collect_distinct(self, read_rows: Callable[[str], pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:
+        """Return the distinct rows of the results of `read_rows` for the names of all stored shards."""
+        names, totals = self.index["name"].unique().sort().to_list(), Totals(schema.names())
+        totals.add_table(schema.to_frame())
+        for table in track_progress(f"Indexing {self.name}", map_ahead(read_rows, names), len(names)):
+            totals.add_table(table)
+        return totals.merge_tables()
 
     def _describe_file(self, name: str) -> tuple[str, int, int]:
         status = (self._update.find_file(name) or Path(name)).stat()

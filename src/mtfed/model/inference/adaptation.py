@@ -8,22 +8,26 @@ error completely, and few labels change little, so no minimum count is needed.
 import itertools
 import math
 import warnings
+from collections.abc import Sequence
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from mtfed.codec import split_head
+from mtfed.codec import Model, split_head
 from mtfed.codec.outputs import split_model
-from mtfed.data.dataset import SiteDataset
+from mtfed.data.dataset import Dataset, SiteDataset
+from mtfed.data.features.subject_index import Rows, hash_integers, merge_indexes
 from mtfed.data.labels.outputs import split_labels
 from mtfed.data.labels.scale import find_misscaled_tasks
-from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.batches import Batch
+from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import compute_outputs, iterate_embeddings
+from mtfed.model.evaluation import map_batches
 from mtfed.model.inference.export import Export, shift_head
-from mtfed.model.inference.recalibration import select_labelled_rows, select_trained_heads
+from mtfed.model.inference.recalibration import select_trained_heads
+from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.model.losses import TaskLoss, create_task_loss
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.outputs import get_task_name
@@ -66,28 +70,22 @@ def adapt_export(
     names = [
         name for name in select_trained_heads(model, dataset) if get_task_name(name) not in misscaled_tasks
     ]
+    parts = (dataset.training, dataset.validation)
+    samples = {name: _sample_rows(dataset, name) for name in names}
+    shared_rows = [merge_indexes(sample[index] for sample in samples.values()) for index in range(len(parts))]
+    scores = _score_rows(encoder, model, names, list(zip(parts, shared_rows, strict=True)), report_progress)
     for index, name in enumerate(names):
         report_progress("Adapting heads", index, len(names))
-        selections = select_labelled_rows(dataset, name, row_count=_MAXIMUM_ROW_COUNT)
-        embeddings = torch.cat(
-            [
-                batch.cpu().double()
-                for part, rows in selections
-                for batch in iterate_embeddings(encoder, model, part.features, rows)
-            ]
-        )
-        if not embeddings.isfinite().all():
+        selections = list(zip(parts, samples[name], strict=True))
+        indexes = [rows.searchsorted(own) for rows, own in zip(shared_rows, samples[name], strict=True)]
+        values = scores[np.r_[indexes[0], len(shared_rows[0]) + indexes[1]]].double()
+        if not (embeddings := values[:, len(names) :]).isfinite().all():
             raise ConfigurationError(
                 f"the output of encoder {definition.encoder!r} is NaN or infinite for a row of task {name}"
             )
         labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
         head = torch.tensor(model.heads[name], dtype=torch.float64)
-        outputs = split_head(head).compute_output(embeddings)
-        if name in model.linear_paths:
-            parts = (
-                compute_outputs(encoder, model, [name], part.features, rows=rows) for part, rows in selections
-            )
-            outputs = torch.from_numpy(np.concatenate(list(parts), dtype=np.float64)[:, 0])
+        outputs = split_head(head).compute_output(embeddings) + values[:, index]
         task_loss = create_task_loss(split_tasks(tasks)[name])
         change = fit_head_change(
             task_loss,
@@ -106,6 +104,43 @@ def adapt_export(
             mean_prediction=float(task_loss.task_type.convert_outputs(outputs.numpy()).mean()),
         )
     return export
+
+
+def _sample_rows(dataset: SiteDataset, name: str) -> tuple[Rows, Rows]:
+    """Return the task's rows of each part. A hash of the row selects a sample, so that tasks share theirs."""
+    training, validation = dataset.training, dataset.validation
+    rows = np.flatnonzero(np.r_[~np.isnan(training.labels[name]), ~np.isnan(validation.labels[name])])
+    if len(rows) > _MAXIMUM_ROW_COUNT:
+        rows = np.sort(rows[hash_integers(rows).argpartition(_MAXIMUM_ROW_COUNT)[:_MAXIMUM_ROW_COUNT]])
+    is_training = rows < training.row_count
+    return rows[is_training], rows[~is_training] - training.row_count
+
+
+def _score_rows(
+    encoder: Encoder,
+    model: Model,
+    names: Sequence[str],
+    selections: Sequence[tuple[Dataset, Rows]],
+    report_progress: ProgressCallback,
+) -> Tensor:
+    """Return each row's output of the linear path of each of `names`, followed by its embedding."""
+    indexes = [index for index, name in enumerate(names) if name in model.linear_paths]
+    paths = torch.tensor(np.array([model.linear_paths[names[index]][0] for index in indexes]))
+
+    def score_batch(batch: Batch) -> Tensor:
+        outputs = torch.zeros(len(batch), len(names))
+        if indexes:
+            outputs[:, indexes] = compute_path_outputs(filter_features(encoder, batch), paths)
+        return torch.cat([outputs, encoder.embed(batch).cpu()], 1)
+
+    scores = torch.empty(sum(len(rows) for _, rows in selections), len(names) + encoder.layout.head_size - 1)
+    stop = 0
+    for part, rows in selections:
+        for values in map_batches(score_batch, encoder, model, part.features, rows):
+            start, stop = stop, stop + len(values)
+            scores[start:stop] = values
+            report_progress("Scoring rows", stop, len(scores))
+    return scores
 
 
 def fit_head_change(

@@ -83,18 +83,6 @@ def select_trained_heads(model: Model, dataset: SiteDataset) -> list[str]:
     return [name for name, count in counts.items() if count and np.any(model.heads.get(name, 0))]
 
 
-def select_labelled_rows(
-    dataset: SiteDataset, name: str, *, row_count: int | None = None
-) -> list[tuple[Dataset, NDArray[np.intp]]]:
-    """Return each part of `dataset` with its rows of task `name`: all, or a fixed sample of `row_count`."""
-    training, validation = dataset.training, dataset.validation
-    rows = np.flatnonzero(~np.isnan(np.concatenate([training.labels[name], validation.labels[name]])))
-    if row_count is not None and len(rows) > row_count:
-        rows = np.sort(np.random.default_rng(0).choice(rows, row_count, replace=False))
-    is_training = rows < training.row_count
-    return [(training, rows[is_training]), (validation, rows[~is_training] - training.row_count)]
-
-
 def count_minority_subjects(task_type: TaskType, labels: Values, subject_ids: NDArray[np.int64]) -> int:
     """Return the number of subjects in the rarest class, or for a regression task that of all subjects."""
     columns = task_type.split_labels(labels.astype(np.float32))

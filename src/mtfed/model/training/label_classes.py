@@ -41,6 +41,6 @@ class LabelClass:
 def list_label_classes(dataset: Dataset, task: str) -> list[LabelClass]:
     """Return those of `split_classes` that have a row."""
     labels = dataset.labels[task]
-    parts = [part for part in split_classes(labels) if len(part)]
-    values = [labels[part[0]] if len(parts) > 1 else None for part in parts]
+    parts = [part for part in split_classes(labels) if part.any()]
+    values = [labels[part.argmax()] if len(parts) > 1 else None for part in parts]
     return [LabelClass(dataset.subject_index, labels, value) for value in values]

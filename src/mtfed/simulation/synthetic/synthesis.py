@@ -6,9 +6,8 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import polars as pl
-
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY, stage_output
+from mtfed.data.pipeline import count_threads
 from mtfed.data.schema import MAXIMUM_CODE_COUNT
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.settings import MAXIMUM_SITE_COUNT
@@ -16,8 +15,6 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.simulation.synthetic import large_cohort
 from mtfed.simulation.synthetic.catalog import MINIMUM_SITE_SIZE, VARIANTS
 from mtfed.simulation.synthetic.cohort import SyntheticCohort, compute_default_subject_count
-
-_MAXIMUM_THREAD_COUNT = 8
 
 
 def synthesize_cohort(
@@ -44,8 +41,7 @@ def synthesize_cohort(
     if (index := next((index for index in site_indexes if not 0 <= index < site_count), None)) is not None:
         raise ConfigurationError(f"site_indexes has {index}; the sites are 0 to {site_count - 1}")
     cohort = create_cohort(variant, seed, site_count, subject_count, code_count)
-    thread_count = min(pl.thread_pool_size(), _MAXIMUM_THREAD_COUNT)
-    with stage_output(output_directory) as directory, ThreadPoolExecutor(thread_count) as executor:
+    with stage_output(output_directory) as directory, ThreadPoolExecutor(count_threads()) as executor:
         calls: list[Callable[[], None]]
         test_directory, sites_directory = directory / TEST_DIRECTORY, directory / SITES_DIRECTORY
         if isinstance(cohort, SyntheticCohort):

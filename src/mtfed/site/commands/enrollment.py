@@ -22,6 +22,7 @@ from mtfed.protocol.task_definitions.documents import decode_definition, hash_de
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.privacy_ledger import create_ledger
+from mtfed.site.resources import propose_resources
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import (
     AcceptedEpoch,
@@ -147,7 +148,9 @@ def _write_configuration(
         changes["data_directory"] = data_directory
     elif current is None:
         raise ConfigurationError("the first enrollment needs --data-directory")
-    base = current or SiteConfiguration(data_directory=Path(), policy=state.read_policy_copy())
+    base = current or SiteConfiguration(
+        data_directory=Path(), policy=state.read_policy_copy(), resources=propose_resources(data_directory)
+    )
     for name, section in sections.items():
         if section is not None:
             defaults = asdict(type(section)())
