@@ -85,7 +85,7 @@ class CodeRows(RowRanges):
         frozen_outputs = self.scatter_values(selected, frozen) @ weights.detach()
         return torch.addmm(frozen_outputs, self.scatter_values(selected, values - frozen), weights)
 
-    def list_value_rows(self, selected: Batch) -> Tensor:
+    def find_entry_rows(self, selected: Batch) -> Tensor:
         """Return the row that each value of each entry multiplies, or `row_count` for an unused value."""
         return self._columns.to(selected.codes.device).index_select(0, selected.codes)
 
@@ -94,7 +94,7 @@ class CodeRows(RowRanges):
         if self._is_uniform:
             return selected.scatter_entries(values).flatten(1)
         width = self.row_count + 1
-        indexes = self.list_value_rows(selected)
+        indexes = self.find_entry_rows(selected)
         indexes += width * selected.row_indexes[:, None]
         inputs = values.new_zeros(len(selected) * width).scatter_(0, indexes.flatten(), values.flatten())
         return inputs.view(len(selected), width)[:, :-1]

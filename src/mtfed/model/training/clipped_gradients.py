@@ -91,7 +91,7 @@ def _sum_input_gradients(module: BuiltinEncoder, batch: Batch, gradients: Tensor
     if not module.tail_rows.row_count:
         return torch.flatten((_normalize(inputs).T * norms) @ gradients)
     tail = module.tail_rows.select_codes(batch)
-    indexes, rows = module.tail_rows.list_value_rows(tail).cpu(), tail.row_indexes.cpu()
+    indexes, rows = module.tail_rows.find_entry_rows(tail).cpu(), tail.row_indexes.cpu()
     values = sanitize_values(compute_tail_values(tail.channels))[:, : indexes.shape[1]]
     values *= indexes < module.tail_rows.row_count
     factors = norms / inputs.square().sum(1).index_add(0, rows, values.square().sum(1)).sqrt().clamp(
