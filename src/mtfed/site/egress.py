@@ -73,6 +73,7 @@ class Egress:
         self._context = _create_tls_context(identity.ca_certificate, network)
         self.trust: TrustRecord | None = None
         self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._middlewares: list[aiohttp.ClientMiddlewareType] = []
 
     async def __aenter__(self) -> Self:
         return self
@@ -205,7 +206,7 @@ class Egress:
             self._sessions[url] = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._context, keepalive_timeout=_KEEPALIVE_SECONDS),
                 proxy=proxy.url if proxy else None,
-                middlewares=[proxy.add_credentials] if proxy else [],
+                middlewares=[*self._middlewares, *([proxy.add_credentials] if proxy else [])],
                 headers={"User-Agent": "mtfed"},
                 cookie_jar=aiohttp.DummyCookieJar(),
             )

@@ -1,12 +1,15 @@
 """An emulated site's link. Its delays are timers in the site's process, which cost less than a proxy.
 
-A replica therefore receives each request at once, as from a gateway that buffers it.
+A replica therefore receives each request at once, as from a gateway that buffers it. A response enters the
+link with its first byte.
 """
 
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
+
+import aiohttp
 
 from mtfed.protocol.base import Digest, encode
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
@@ -26,12 +29,15 @@ class _Direction:
         self._seconds_per_byte = 1 / (125 * PAYLOAD_FRACTION * (kilobits_per_second or float("inf")))
         self._idle_at = 0.0
 
-    async def transmit_bytes(self, size: int, *, delay_seconds: float) -> float:
-        """Return the time that the link has taken."""
+    async def transmit_bytes(
+        self, size: int, *, delay_seconds: float, started_at: float | None = None
+    ) -> float:
+        """Return the time that the link takes from now on. `started_at` is a monotonic time."""
         now, seconds = time.monotonic(), size * self._seconds_per_byte
-        self._idle_at = max(self._idle_at, now) + seconds
-        seconds = delay_seconds + (seconds if size < _UNQUEUED_SIZE else self._idle_at - now)
-        await asyncio.sleep(seconds)
+        started_at = started_at or now
+        self._idle_at = max(self._idle_at, started_at) + seconds
+        ends_at = started_at + seconds if size < _UNQUEUED_SIZE else self._idle_at
+        await asyncio.sleep(seconds := delay_seconds + max(ends_at - now, 0))
         return seconds
 
 
@@ -45,6 +51,14 @@ class ShapedEgress(UnloggedEgress):
         self._timings = timings
         self.response_sent_at: dict[str, float] = {}
         """By path, the monotonic time at which the last response entered the link."""
+        self._middlewares.append(self._record_response)
+
+    async def _record_response(
+        self, request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+    ) -> aiohttp.ClientResponse:
+        response = await send_request(request)
+        self.response_sent_at[request.url.raw_path] = time.monotonic()
+        return response
 
     async def drop_connections(self) -> None:
         await self._close_sessions()
@@ -57,9 +71,12 @@ class ShapedEgress(UnloggedEgress):
             _HEADER_SIZE + len(encode(request)), delay_seconds=delay_seconds
         )
         response = await super().call_endpoint(url, endpoint, request, timeout_seconds=timeout_seconds)
-        seconds = await self._downlink.transmit_bytes(len(encode(response)), delay_seconds=delay_seconds)
-        self._record_timing(endpoint.path.rpartition("/")[2], started_at, link_seconds + seconds)
-        self.response_sent_at[endpoint.path] = time.monotonic() - seconds
+        link_seconds += await self._downlink.transmit_bytes(
+            len(encode(response)),
+            delay_seconds=delay_seconds,
+            started_at=self.response_sent_at[endpoint.path],
+        )
+        self._record_timing(endpoint.path.rpartition("/")[2], started_at, link_seconds)
         return response
 
     async def download_artifact(

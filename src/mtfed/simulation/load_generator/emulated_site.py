@@ -7,8 +7,11 @@ then discarded.
 import asyncio
 import contextlib
 import gc
+import math
 import secrets
 import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import cast
 
@@ -42,6 +45,14 @@ from mtfed.storage.files import raise_open_file_limit
 _COLLECTION_THRESHOLD = 50_000
 
 
+@dataclass
+class _ProcessState:
+    updates: UpdateFactory = field(default_factory=UpdateFactory)
+    timings: list[RequestTiming] = field(default_factory=list)
+    deadlines: dict[int, float] = field(default_factory=dict)
+    """By round, the earliest estimate. An assignment that is delayed on its way must not extend a training."""
+
+
 def prepare_fork() -> None:
     codec.compile_kernels()
 
@@ -51,24 +62,26 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     raise_open_file_limit()
     gc.set_threshold(_COLLECTION_THRESHOLD)
-    updates, timings = UpdateFactory(), list[RequestTiming]()
-    uvloop.run(
-        run_concurrently(_run_site(arguments, invited, updates, timings) for invited in arguments.sites)
-    )
-    arguments.requests_path.write_bytes(msgspec.json.encode(timings))
+    shared = _ProcessState()
+
+    async def run_sites() -> None:
+        # Two key holders in two threads would each take four times as long, in their contention for the GIL.
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        await run_concurrently(_run_site(arguments, invited, shared) for invited in arguments.sites)
+
+    uvloop.run(run_sites())
+    arguments.requests_path.write_bytes(msgspec.json.encode(shared.timings))
 
 
-async def _run_site(
-    arguments: ProcessArguments, invited: InvitedSite, updates: UpdateFactory, timings: list[RequestTiming]
-) -> None:
+async def _run_site(arguments: ProcessArguments, invited: InvitedSite, shared: _ProcessState) -> None:
     invitation = invited.invitation
     credential = Credential(private_key=secrets.token_bytes(32), token_hash=hash_bytes(invitation.token))
     identity = Identity.from_invitation(invitation, (credential,))
-    async with ShapedEgress(identity, invited.site.link, timings) as egress:
+    async with ShapedEgress(identity, invited.site.link, shared.timings) as egress:
         client = SiteClient(egress)
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call_endpoint(site_api.ENROLL, request)
-        site = _EmulatedSite(arguments, invited, client, federation.get_latest_definition(), updates)
+        site = _EmulatedSite(arguments, invited, client, federation.get_latest_definition(), shared)
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)
@@ -83,9 +96,9 @@ class _EmulatedSite:
         invited: InvitedSite,
         client: SiteClient,
         definition: Definition,
-        updates: UpdateFactory,
+        shared: _ProcessState,
     ) -> None:
-        self._updates = updates
+        self._shared = shared
         self._manifest_download: asyncio.Task[None] | None = None
         self._arguments = arguments
         self._site = invited.site
@@ -110,7 +123,10 @@ class _EmulatedSite:
             is_current = time.monotonic() - response_time < ASSIGNMENT_LIFETIME_SECONDS
             if assignment and is_current and assignment.round_number <= self._arguments.workload.last_round:
                 sent_at = cast(ShapedEgress, self._client.egress).response_sent_at[site_api.POLL.path]
-                deadline = sent_at + assignment.seconds_remaining
+                deadlines = self._shared.deadlines
+                deadline = deadlines[assignment.round_number] = min(
+                    sent_at + assignment.seconds_remaining, deadlines.get(assignment.round_number, math.inf)
+                )
                 if assignment.round_number == self._site.crash_round:
                     await self._remain_silent(assignment.round_number)
                 elif self._is_crashing_key_holder(assignment):
@@ -170,7 +186,7 @@ class _EmulatedSite:
         training_end = time.monotonic() + seconds
         self.progress.enter_phase(Phase.TRAINING)
         training = asyncio.create_task(self._emulate_training(training_end))
-        payload = self._updates.create_update(self._definition.layout, assignment, self._site)
+        payload = self._shared.updates.create_update(self._definition.layout, assignment, self._site)
         await training
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)

@@ -134,13 +134,16 @@ def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
     groups = [[invited] for invited in sites if invited.site.is_real]
     rates = {item.site.site_id: item.site.link.uplink_kilobits_per_second or math.inf for item in sites}
     highest_rate = max(rates.values(), default=0)
-    for is_fastest in (True, False):
+    for is_fastest, group_size in (
+        (True, _MINIMUM_SITES_PER_PROCESS // 4),
+        (False, _MINIMUM_SITES_PER_PROCESS),
+    ):
         emulated = [
             invited
             for invited in sites
             if not invited.site.is_real and (rates[invited.site.site_id] == highest_rate) is is_fastest
         ]
-        process_count = min(-(-len(emulated) // _MINIMUM_SITES_PER_PROCESS), count_usable_cpus())
+        process_count = min(-(-len(emulated) // group_size), count_usable_cpus())
         groups += (emulated[index::process_count] for index in range(process_count))
     return groups
 
