@@ -22,6 +22,8 @@ from mtfed.simulation.synthetic import synthesize_cohort
 
 _NAMESPACE_VARIABLE = "MTFED_BENCHMARK_NAMESPACE"
 _SAMPLE_INTERVAL_SECONDS = 0.1
+_QUEUE_SIZES = {"dport": "4m", "sport": "32m"}
+"""A switch's buffer in front of a replica, and the memory limit of Linux's default queue behind it."""
 
 
 @contextlib.asynccontextmanager
@@ -73,7 +75,7 @@ def limit_replica_bandwidth(replicas: Iterable[Replica], megabits_per_second: in
         commands += [
             f"class add dev lo parent 1: classid 1:{index} htb rate {megabits_per_second}mbit "
             "burst 256k cburst 256k quantum 65536",
-            f"qdisc add dev lo parent 1:{index} bfifo limit 4m",
+            f"qdisc add dev lo parent 1:{index} bfifo limit {_QUEUE_SIZES[field]}",
         ]
         commands += [
             f"filter add dev lo parent 1: protocol ip u32 match ip {field} {port} 0xffff flowid 1:{index}"

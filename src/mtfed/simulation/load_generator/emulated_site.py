@@ -50,7 +50,7 @@ class _ProcessState:
     updates: UpdateFactory = field(default_factory=UpdateFactory)
     timings: list[RequestTiming] = field(default_factory=list)
     deadlines: dict[int, float] = field(default_factory=dict)
-    """By round, the earliest estimate. An assignment that is delayed on its way must not extend a training."""
+    """By round, the earliest estimate. A delayed assignment must not extend a training."""
 
 
 def prepare_fork() -> None:
