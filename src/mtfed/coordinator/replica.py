@@ -250,6 +250,7 @@ class _Replica:
             committer,
             migrator,
             aggregator.holder_history,
+            self._admission,
             alerts,
         )
         self._create_maintenance = functools.partial(

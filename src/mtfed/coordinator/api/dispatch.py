@@ -28,7 +28,7 @@ from mtfed.coordinator.api.frontend_messages import (
 )
 from mtfed.coordinator.api.listeners import start_listening
 from mtfed.coordinator.processes.channel import Channel
-from mtfed.protocol.base import encode
+from mtfed.protocol.base import Buffer, encode
 from mtfed.protocol.site_api import DOWNLOAD_PATH
 from mtfed.runtime.concurrency import cancel_tasks
 
@@ -102,7 +102,7 @@ class Frontends:
         for channel in self._channels:
             channel.send_frame(frame)
 
-    def _receive_frame(self, index: int, frame: bytes) -> None:
+    def _receive_frame(self, index: int, frame: Buffer) -> None:
         match message := _decoder.decode(frame):
             case ConnectionClosed():
                 self._connections.pop((index, message.connection_id), Connection()).connected = False

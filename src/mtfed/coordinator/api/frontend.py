@@ -40,6 +40,7 @@ from mtfed.coordinator.api.frontend_messages import (
 from mtfed.coordinator.api.listeners import has_peer_closed, wait_until_readable
 from mtfed.coordinator.processes.channel import Channel
 from mtfed.coordinator.rounds.admission import AdmissionQueue
+from mtfed.protocol.base import Buffer
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.endpoint import PROTOCOL_HEADER
 from mtfed.protocol.errors import ConfigurationError, MtfedError
@@ -89,7 +90,7 @@ class _Frontend(web.Server):
         self._responses: dict[int, asyncio.Future[SiteResponse]] = {}
         self._site_keys: dict[str, bytes] = {}
 
-    def receive_frame(self, frame: bytes) -> None:
+    def receive_frame(self, frame: Buffer) -> None:
         match message := _decoder.decode(frame):
             case SiteResponse():
                 if (response := self._responses.pop(message.request_id, None)) and not response.done():

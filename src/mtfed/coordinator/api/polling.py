@@ -36,6 +36,8 @@ from mtfed.updates.assignments import create_assignment
 
 _OPENING_WAIT_SECONDS = 0.5
 """How long after a commit a poll waits for the next round, so that one response has the step and the plan."""
+_MAXIMUM_WAITING_SITE_COUNT = 500
+"""Opening a larger round takes longer than a second poll, so it overlaps the step's download instead."""
 
 
 @dataclass
@@ -161,7 +163,8 @@ class Polling:
 
     async def _wait_for_opening(self) -> None:
         view = self._view
-        if view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0:
+        is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
+        if is_due and len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT:
             await view.round_changed.wait(view.round_changed_at + _OPENING_WAIT_SECONDS - time.monotonic())
 
     async def _find_artifacts(self, latest: VersionRecord) -> VersionArtifacts | None:

@@ -1,12 +1,13 @@
 """Writing the pieces of uploads and transfers in batches. A batch is one job, with one directory flush."""
 
 import itertools
+import pickle
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from mtfed.coordinator.processes.jobs import JobPool
-from mtfed.protocol.base import hash_bytes, hash_file
+from mtfed.protocol.base import Buffer, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
 from mtfed.protocol.rounds import RoundPlan, UpdateSummary
@@ -14,7 +15,7 @@ from mtfed.runtime.batching import Batcher
 from mtfed.storage.blobs import BlobStore, adopt_files
 from mtfed.storage.files import translate_write_errors, write_range
 
-Validator = Callable[[RoundPlan, bytes], UpdateSummary]
+Validator = Callable[[RoundPlan, Buffer], UpdateSummary]
 """A job process calls it with the whole blob. It must be picklable."""
 
 _MAXIMUM_BATCH_SIZE = 4 * 1024**2
@@ -28,10 +29,13 @@ _MAXIMUM_BATCH_COUNT = 8
 class PieceWrite:
     path: Path
     offset: int
-    data: bytes
+    data: Buffer
     key: BlobKey | None = None
     """Only the last piece has it. The file is then verified, and moved into the blob store."""
     validator: Validator | None = None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return PieceWrite, (self.path, self.offset, pickle.PickleBuffer(self.data), self.key, self.validator)
 
 
 _Outcome = UpdateSummary | MtfedError | None

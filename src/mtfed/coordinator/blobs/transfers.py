@@ -193,9 +193,7 @@ class Receiver:
         # A transfer's bytes never change, so a repeated write is harmless.
         outcomes = await self._writer.write_pieces(
             [
-                PieceWrite(
-                    transfer.path, piece.offset, bytes(piece.data), piece.key if piece.is_last else None
-                )
+                PieceWrite(transfer.path, piece.offset, piece.data, piece.key if piece.is_last else None)
                 for transfer, piece in writes.values()
             ]
         )

@@ -5,7 +5,11 @@ import socket
 from collections.abc import Callable
 from typing import BinaryIO, Self, cast
 
+from mtfed.protocol.base import Buffer
+
 _PREFIX_SIZE = 8
+_MAXIMUM_COPIED_SIZE = 32 * 1024
+"""A view of a shorter frame, such as a poll that is held for long, would keep the other frames in memory."""
 
 
 class Channel(asyncio.Protocol):
@@ -13,21 +17,23 @@ class Channel(asyncio.Protocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, on_frame: Callable[[bytes], None]) -> None:
+    def __init__(self, on_frame: Callable[[Buffer], None]) -> None:
         self._on_frame = on_frame
-        self._received = bytearray()
-        self._unsent: list[bytes] = []
+        self._chunks: list[Buffer] = []
+        self._missing_size = _PREFIX_SIZE
+        """What `_chunks` lack of a frame, or of its prefix."""
+        self._unsent: list[Buffer] = []
         self.is_closed = asyncio.Event()
 
     @classmethod
-    async def open(cls, connection: socket.socket, on_frame: Callable[[bytes], None]) -> Self:
+    async def open(cls, connection: socket.socket, on_frame: Callable[[Buffer], None]) -> Self:
         loop = asyncio.get_running_loop()
         return (await loop.create_unix_connection(lambda: cls(on_frame), sock=connection))[1]
 
     def close(self) -> None:
         self._transport.abort()
 
-    def send_frame(self, *parts: bytes) -> None:
+    def send_frame(self, *parts: Buffer) -> None:
         """Send the concatenation of `parts`."""
         if not self._unsent:
             asyncio.get_running_loop().call_soon(self._flush_frames)
@@ -45,13 +51,16 @@ class Channel(asyncio.Protocol):
         self.is_closed.set()
 
     def data_received(self, data: bytes) -> None:
-        self._received += data
-        offset = 0
-        with memoryview(self._received) as view:
-            while (start := offset + _PREFIX_SIZE) + int.from_bytes(view[offset:start]) <= len(view):
-                offset = start + int.from_bytes(view[offset:start])
-                self._on_frame(bytes(view[start:offset]))
-        del self._received[:offset]
+        self._chunks.append(data)
+        self._missing_size -= len(data)
+        if self._missing_size > 0:
+            return
+        view = memoryview(b"".join(self._chunks))
+        while (end := _PREFIX_SIZE + int.from_bytes(view[:_PREFIX_SIZE])) <= len(view):
+            frame, view = view[_PREFIX_SIZE:end], view[end:]
+            self._on_frame(frame if len(frame) > _MAXIMUM_COPIED_SIZE else bytes(frame))
+        self._chunks = [view] if view else []
+        self._missing_size = (end if len(view) >= _PREFIX_SIZE else _PREFIX_SIZE) - len(view)
 
 
 def read_frame(file: BinaryIO) -> bytes:

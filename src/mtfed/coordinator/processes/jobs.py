@@ -7,10 +7,10 @@ import socket
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import cast
+from typing import Any, cast
 
 from mtfed.coordinator.processes.channel import Channel, read_frame, write_frame
-from mtfed.protocol.base import T
+from mtfed.protocol.base import Buffer, T
 
 _THREAD_COUNT = 8
 """In each process, so that waits for the disk overlap."""
@@ -25,8 +25,8 @@ class _JobProcess:
         self.context: object = None
         self.results: dict[bytes, asyncio.Future[memoryview]] = {}
 
-    def receive_result(self, frame: bytes) -> None:
-        if not (result := self.results.pop(frame[:_ID_SIZE])).cancelled():
+    def receive_result(self, frame: Buffer) -> None:
+        if not (result := self.results.pop(bytes(frame[:_ID_SIZE]))).cancelled():
             result.set_result(memoryview(frame)[_ID_SIZE:])
 
 
@@ -56,12 +56,31 @@ class JobPool:
             process.channel.send_frame(_CONTEXT_ID, pickle.dumps(context))
             process.context = context
         job_id = next(self._job_numbers).to_bytes(_ID_SIZE)
-        process.channel.send_frame(job_id, pickle.dumps((function, arguments, context is not None)))
+        process.channel.send_frame(job_id, *_pickle_value((function, arguments, context is not None)))
         result = process.results[job_id] = asyncio.get_running_loop().create_future()
         value, error = pickle.loads(await result)
         if error is not None:
             raise error
         return cast(T, value)
+
+
+def _pickle_value(value: object) -> list[Buffer]:
+    """Return the parts of a frame. The bytes of a `pickle.PickleBuffer` in `value` are not copied."""
+    buffers: list[pickle.PickleBuffer] = []
+    pickled = pickle.dumps(value, protocol=5, buffer_callback=buffers.append)
+    parts: list[Buffer] = []
+    for part in (memoryview(pickled), *(buffer.raw() for buffer in buffers)):
+        parts += (len(part).to_bytes(_ID_SIZE), part)
+    return parts
+
+
+def _unpickle_value(view: memoryview) -> Any:
+    parts = []
+    while view:
+        end = _ID_SIZE + int.from_bytes(view[:_ID_SIZE])
+        parts.append(view[_ID_SIZE:end])
+        view = view[end:]
+    return pickle.loads(parts[0], buffers=parts[1:])
 
 
 def serve_jobs(connection: socket.socket) -> None:
@@ -70,7 +89,7 @@ def serve_jobs(connection: socket.socket) -> None:
 
     def run_job(frame: bytes, context: object) -> None:
         try:
-            function, arguments, has_context = pickle.loads(memoryview(frame)[_ID_SIZE:])
+            function, arguments, has_context = _unpickle_value(memoryview(frame)[_ID_SIZE:])
             outcome = pickle.dumps((function(*arguments, context=context if has_context else None), None))
         except Exception as error:
             outcome = pickle.dumps((None, error))

@@ -20,6 +20,7 @@ from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.holder_selection import select_key_holders
@@ -65,6 +66,7 @@ class RoundDriver:
     _committer: RoundCommitter
     _migrator: Migrator
     _holder_history: KeyHolderHistory
+    _admission: AdmissionQueue
     _alerts: Alerts
 
     def __post_init__(self) -> None:
@@ -158,6 +160,9 @@ class RoundDriver:
         if is_masked and key_holders is None:
             return
         definition = await history.get_definition(base.version)
+        await (
+            self._admission.wait_for_turn()
+        )  # Planning blocks the event loop, so the commit's polls go first.
         with _translate_plan_errors():
             plan = plan_round(
                 definition=definition,

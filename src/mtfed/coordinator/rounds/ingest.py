@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import functools
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from mtfed.aggregation.answers import get_answer_size, get_held_terms, summarize_answer
@@ -22,6 +22,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.prefixes import PrefixStore
 from mtfed.coordinator.rounds.receipts import ReceiptWriter
+from mtfed.protocol.base import Buffer
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -128,13 +129,12 @@ class Ingest:
         plan = await self._history.get_plan(self._view.round)
         await self._check_size(site_id, plan, request)
         if not request.data:
-            self._verify_signature(site_id, public_key, request)
+            self._create_signature_check(site_id, public_key, request)()
         async with self._locks.setdefault(site_id, asyncio.Lock()):
             upload = self._get_upload(site_id, request)
             if upload.completion is None:
                 if (last_piece := await self._take_piece(site_id, plan, upload, request)) is None:
                     return upload.offset, None
-                self._verify_signature(site_id, public_key, request)
                 upload.completion = create_shared_task(
                     self._complete_upload(site_id, public_key, request, plan, upload.transfer, last_piece)
                 )
@@ -184,15 +184,23 @@ class Ingest:
         if request.offset + len(request.data) > request.size:
             raise RequestError(ErrorCode.BAD_REQUEST, f"the piece ends after size {request.size}")
 
-    def _verify_signature(self, site_id: str, public_key: bytes, request: UploadRequest) -> None:
-        """Check the signature that goes into the receipt. Each piece is authenticated as a request."""
+    def _create_signature_check(
+        self, site_id: str, public_key: bytes, request: UploadRequest
+    ) -> Callable[[], None]:
+        """It checks the signature that goes into the receipt. Each piece is authenticated as a request."""
         statement = create_update_statement(
             self._history.definition.federation_id,
             site_id=site_id,
             round_number=request.round_number,
             digest=request.digest,
         )
-        verify_signature(public_key, signature=request.signature, statement=statement, subject="the update")
+        return functools.partial(
+            verify_signature,
+            public_key,
+            signature=request.signature,
+            statement=statement,
+            subject="the update",
+        )
 
     def _get_upload(self, site_id: str, request: UploadRequest) -> _Upload:
         key = BlobKey(kind=BlobKind.UPDATE, round_number=request.round_number, digest=request.digest)
@@ -277,8 +285,11 @@ class Ingest:
         transfer: OutgoingTransfer,
         last_piece: PieceWrite,
     ) -> Receipt:
-        validator = self._create_validator(
-            await self._history.get_definition(plan.base_version), plan, site_id
+        definition = await self._history.get_definition(plan.base_version)
+        validator = functools.partial(
+            _validate_signed_payload,
+            self._create_signature_check(site_id, public_key, request),
+            self._create_validator(definition, plan, site_id),
         )
         summary = await self._replicator.writer.write_piece(replace(last_piece, validator=validator), plan)
         assert summary is not None
@@ -330,11 +341,18 @@ class AnswerIngest(Ingest):
         return functools.partial(_summarize_answer, self._view.get_sorted_receipts(), site_id)
 
 
-def _validate_update(layout: Layout, site_id: str, plan: RoundPlan, payload: bytes) -> UpdateSummary:
+def _validate_signed_payload(
+    check_signature: Callable[[], None], validator: Validator, plan: RoundPlan, payload: Buffer
+) -> UpdateSummary:
+    check_signature()
+    return validator(plan, payload)
+
+
+def _validate_update(layout: Layout, site_id: str, plan: RoundPlan, payload: Buffer) -> UpdateSummary:
     return validate_update(layout, plan, site_id=site_id, payload=payload)
 
 
 def _summarize_answer(
-    receipts: Sequence[Receipt], site_id: str, plan: RoundPlan, payload: bytes
+    receipts: Sequence[Receipt], site_id: str, plan: RoundPlan, payload: Buffer
 ) -> UpdateSummary:
     return summarize_answer(get_held_terms(plan, site_id), receipts, site_id=site_id, payload=payload)
