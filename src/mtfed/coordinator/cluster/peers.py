@@ -29,6 +29,7 @@ from mtfed.storage.checksums import read_hashed_file, write_hashed_file
 TIMEOUT_SECONDS = 3.0
 _FAILURE_LIFETIME_SECONDS = 10.0
 _HEDGE_SECONDS = 1.0
+_LONGEST_HEDGE_SECONDS = 10.0
 _HEDGE_BYTES_PER_SECOND = 10_000_000
 _MISSING_BLOB_CODES = (ErrorCode.NOT_FOUND, ErrorCode.NOT_CAUGHT_UP)
 
@@ -52,6 +53,8 @@ class Peers:
         self._book = AddressBook(configuration)
         self._addresses = self._book.addresses
         self._failed_at: dict[str, float] = {}
+        self._succeeded_at: dict[str, float] = {}
+        """Of each peer's last hedged call."""
         self._calls: set[asyncio.Task[Any]] = set()
         self.disconnected_at: dict[str, float] = {}
         """When a connection to a peer first closed or was refused, since its last response."""
@@ -104,10 +107,13 @@ class Peers:
 
         It calls that many, and another one whenever a call fails or none ends in the time that `size` bytes
         may take. Without a `size` it calls all at once. The calls that are not awaited continue.
+
+        A call that only queues behind others to a working peer is not repeated, which would add to the load.
         """
         names, results, errors = self.get_names(), list[T](), list[str]()
         pending: dict[asyncio.Task[T], str] = {}
         start_count = len(names) if size is None else required_count
+        started_at = time.monotonic()
         while len(results) < required_count:
             for name in names[:start_count]:
                 pending[task := create_shared_task(call(name))] = name
@@ -121,17 +127,24 @@ class Peers:
                 pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
             )
             start_count = 0
-            if not finished:
+            if not finished and not self._are_working(pending.values(), since=started_at):
                 self._failed_at |= dict.fromkeys(pending.values(), time.monotonic())
                 start_count = required_count - len(results)
             for task in finished:
-                del pending[task]
+                name = pending.pop(task)
                 try:
                     results.append(task.result())
+                    self._succeeded_at[name] = time.monotonic()
                 except UnavailableError as error:
                     errors.append(str(error))
                     start_count += 1
         return results
+
+    def _are_working(self, names: Iterable[str], *, since: float) -> bool:
+        now = time.monotonic()
+        return now - since < _LONGEST_HEDGE_SECONDS and all(
+            self._succeeded_at.get(name, 0.0) > now - _HEDGE_SECONDS for name in names
+        )
 
     async def update_addresses(self, addresses: Iterable[ReplicaAddress]) -> None:
         """Adopt the metadata's addresses. Raise `ConfigurationError` if this one is old."""

@@ -38,8 +38,10 @@ from mtfed.updates.assignments import get_member
 from mtfed.updates.encoding import get_update_size, validate_update
 from mtfed.updates.segments import UpdateCodec
 
-_RECEIPT_WAIT_SECONDS = 2.0
+_RECEIPT_WAIT_SECONDS = 6.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""
+_STATUS_WAIT_SECONDS = 2.0
+"""The same for a request without data, which has a shorter timeout."""
 _MAXIMUM_RANGE_SIZE = 4 * 1024**2
 
 
@@ -138,7 +140,9 @@ class Ingest:
                 upload.completion = create_shared_task(
                     self._complete_upload(site_id, public_key, request, plan, upload.transfer, last_piece)
                 )
-        await asyncio.wait([upload.completion], timeout=_RECEIPT_WAIT_SECONDS)
+        await asyncio.wait(
+            [upload.completion], timeout=_RECEIPT_WAIT_SECONDS if request.data else _STATUS_WAIT_SECONDS
+        )
         if not upload.completion.done():
             return request.size, None
         self._discard_upload(site_id, upload)
