@@ -46,14 +46,22 @@ def get_step_count(plan, site_id="site-0"):
         (200, 6000, {}, 20),
         (40, 40_000, {}, 40),
         (40, 40_000, {"pace": "continuous"}, 40),
-        (40, 40_000, {"encoder": "40m"}, 30),
-        (40, 40_000, {"encoder": "40m", "pace": "continuous"}, 10),
+        (40, 40_000, {"encoder": "40m"}, 40),
+        (40, 40_000, {"encoder": "40m", "pace": "continuous"}, 40),
+        (40, 40_000, {"encoder": "40m", "round_seconds": 40}, 20),
     ],
 )
 def test_only_large_sites_with_many_events_and_enough_time_take_more_steps(
     tmp_path, site_count, subject_count, options, expected_count
 ):
     assert get_step_count(plan_first_round(tmp_path, site_count, subject_count, **options)) == expected_count
+
+
+def test_a_round_at_continuous_pace_leaves_the_time_for_its_further_steps(tmp_path):
+    small, large = (
+        plan_first_round(tmp_path, 100, count, encoder="40m", pace="continuous") for count in (1000, 40_000)
+    )
+    assert large.target_seconds - small.target_seconds == pytest.approx(12, abs=0.5)
 
 
 def test_a_small_task_has_a_lower_weight_in_more_steps(tmp_path, monkeypatch):

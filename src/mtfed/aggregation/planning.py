@@ -29,6 +29,7 @@ from mtfed.learning.weights import (
     compute_weight_factors,
     sum_training_shares,
 )
+from mtfed.learning.workload import compute_added_seconds
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import RefusalReason
@@ -206,6 +207,9 @@ def plan_round(
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
         target_seconds=compute_target_seconds(definition.layout, code, member_count=len(capped_counts))
+        + compute_added_seconds(
+            definition.layout, settings.training, directive.state.step_factor if code else 1
+        )
         if settings.pace == "continuous"
         else None,
         noise_site_counts=count_noise_sites(

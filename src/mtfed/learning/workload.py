@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from mtfed.learning.directive import Directive
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.weights import normalize_weights
-from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
 MAXIMUM_STEP_FACTOR = 4
 
@@ -21,9 +22,10 @@ _EVENTS_PER_FACTOR = 70_000
 """With fewer events in all tasks for each multiple of the steps, the encoder overfits."""
 _BASE_EVENT_COUNT = 1000
 """A task with this many events affords `training.step_count`, and a larger one the root of its multiple."""
-_PARAMETER_ROWS_PER_SECOND = 3e9
-"""One core's trained rows per second, times the encoder's parameters."""
-_CONTINUOUS_SECONDS = 2.5
+_ROW_SECONDS = 1.5e-4
+_PARAMETER_ROWS_PER_SECOND = 4e10
+"""One core trains a row in the first, plus the encoder's parameters over the second."""
+_CONTINUOUS_SECONDS = 12.5
 _DEADLINE_FRACTION = 0.25
 """The time for the steps at continuous pace, and their part of the deadline at the fixed pace."""
 
@@ -38,15 +40,14 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
         task: max(math.sqrt(count / _BASE_EVENT_COUNT), 1) if task in context.exact_tasks else 1
         for task, count in directive.event_counts.items()
     }
-    row_count = MAXIMUM_BATCH_FACTOR * settings.training.batch_size * max(settings.training.step_count, 1)
     limit: float = state.step_factor
     if context.base.version == directive.cycle.base_version:
-        site_factor = _find_typical_subject_count(context.capped_counts) / row_count
+        site_factor = _find_typical_subject_count(context.capped_counts) / _count_rows(settings.training)
         event_count = math.fsum(directive.event_counts.get(task, 0) for task in context.exact_tasks)
         limit = min(site_factor, event_count / _EVENTS_PER_FACTOR, MAXIMUM_STEP_FACTOR)
     is_continuous = settings.pace == "continuous"
     seconds = _CONTINUOUS_SECONDS if is_continuous else _DEADLINE_FRACTION * settings.deadline_seconds
-    time_factor = seconds * _PARAMETER_ROWS_PER_SECOND / context.definition.layout.parameter_count / row_count
+    time_factor = seconds / _estimate_seconds(context.definition.layout, settings.training)
     if (factor := max(int(min(limit, time_factor)), 1)) != state.step_factor:
         directive = replace(directive, state=replace(state, step_factor=factor, expected_rms=UNSET))
     if factor == 1:
@@ -55,6 +56,20 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
         task: value * min(task_factors[task] / factor, 1) for task, value in directive.task_weights.items()
     }
     return replace(directive, task_weights=normalize_weights(weights))
+
+
+def compute_added_seconds(layout: Layout, settings: TrainingSettings, step_factor: int) -> float:
+    """Return how much longer a round at continuous pace may take, so that its batches stay full."""
+    return 0.0 if step_factor == 1 else step_factor * _estimate_seconds(layout, settings)
+
+
+def _estimate_seconds(layout: Layout, settings: TrainingSettings) -> float:
+    """Return one core's time for `step_count` full batches."""
+    return _count_rows(settings) * (_ROW_SECONDS + layout.parameter_count / _PARAMETER_ROWS_PER_SECOND)
+
+
+def _count_rows(settings: TrainingSettings) -> int:
+    return MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1)
 
 
 def _find_typical_subject_count(label_counts: Mapping[str, Mapping[str, int]]) -> int:
