@@ -19,6 +19,7 @@ from mtfed.cli.load import print_load_report
 from mtfed.cli.output import print_table
 from mtfed.protocol.configuration import read_toml
 from mtfed.runtime.concurrency import count_usable_cpus
+from mtfed.simulation.load_generator.phases import format_phases
 from mtfed.simulation.load_generator.records import LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
@@ -172,6 +173,7 @@ def print_report(results_directory: Path) -> None:
     timing = Timing(results_directory)
     if runs := read_records(results_directory, "shard-*.json", LoadRun):
         print_load_report(summarize_runs(runs, first_round=2))
+        print(*format_phases(runs, first_round=2), sep="\n")
     else:
         timing.print_rounds()
         timing.print_round_quantiles()
