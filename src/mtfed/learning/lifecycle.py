@@ -17,6 +17,7 @@ from mtfed.learning.challenger import (
 )
 from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.distillation import compute_label_weights
 from mtfed.learning.early_promotion import EarlyPromotion
 from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
@@ -143,6 +144,8 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
         state.missed_round_counts.get(task, 0) >= QUORUM_TIMEOUT_ROUND_COUNT for task in tasks
     ):
         return start_challenger(state, replace(cycle, peak_rate=RESTART_PEAK_RATE))
+    if not context.definition.is_pretrained:  # Fine-tuning has ten times the noise.
+        cycle = replace(cycle, label_weights=compute_label_weights(state, cycle, context))
     return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
 
 

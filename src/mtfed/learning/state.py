@@ -84,6 +84,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """For each task that had a site above the cap then."""
     changed_tasks: tuple[Name, ...] = ()
     """The tasks that then had other data than the incumbent was trained on."""
+    label_weights: dict[Name, Fraction] = {}
+    """See `TrainingDirective`."""
     attempts: dict[Name, Attempt] = {}
     has_outdated_settings: bool = False
     """Whether a setting that affects only training rounds has changed after the last of them."""

@@ -91,6 +91,11 @@ class TrainingPhase:
                 directive.training, step_count=state.step_factor * directive.training.step_count
             ),
             task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
+            label_weights={
+                task: weight
+                for task, weight in get_directive(plan).cycle.label_weights.items()
+                if state.incumbent and task in directive.loss_weights
+            },
             path_states=select_outputs(get_directive(plan).path_states, directive.loss_weights),
         )
 

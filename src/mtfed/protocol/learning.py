@@ -151,6 +151,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The round's share of what remains of a privacy budget that is to last until the cycle's end."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
+    label_weights: dict[Name, Fraction] = {}
+    """The label's weight in a target of the local steps. The incumbent's prediction has the rest."""
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
     extra_fields: ExtraFields = {}

@@ -24,7 +24,7 @@ from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget, RowLimits
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
-from mtfed.model.training.targets import compute_encoder_targets, scale_labels
+from mtfed.model.training.targets import compute_encoder_targets, mix_incumbent_predictions, scale_labels
 from mtfed.model.training.validation import count_validation_rows
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
@@ -141,6 +141,7 @@ def _train_encoder(
         if minimum
         else scale_labels(context, context.dataset.training.labels, rows)
     )
+    targets = mix_incumbent_predictions(context, targets, rows)
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
     )

@@ -9,6 +9,7 @@ from torch import Tensor
 
 from mtfed.codec import Vector, split_head
 from mtfed.data.dataset import Dataset
+from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.local_round import RoundContext
@@ -70,6 +71,22 @@ def compute_encoder_targets(context: RoundContext, sample: Sample, embeddings: T
             curvatures = task_loss.compute_curvatures(outputs) + 1e-6
             errors += weights @ (targets[cells] - means - errors) * curvatures / (weights @ curvatures)
         targets[cells] = means + errors
+    return targets
+
+
+def mix_incumbent_predictions(context: RoundContext, targets: Tensor, rows: Rows) -> Tensor:
+    """Return the `targets` of `rows`, each moved toward the incumbent's prediction by `label_weights`."""
+    directive, incumbent = context.directive, context.inputs.incumbent
+    names = [name for name in directive.label_weights if name in directive.loss_weights]
+    if incumbent is None or not names:
+        return targets
+    unique_rows, indexes = np.unique(rows, return_inverse=True)
+    outputs = compute_outputs(context.encoder, incumbent, names, context.features, rows=unique_rows)
+    targets = targets.clone()
+    for name, values in zip(names, torch.from_numpy(outputs[indexes]).T, strict=True):
+        column = targets[:, list(directive.loss_weights).index(name)]
+        means = create_task_loss(directive.tasks[name]).compute_means(values)
+        column.lerp_(means.where(means.isfinite(), column), 1 - directive.label_weights[name])
     return targets
 
 
