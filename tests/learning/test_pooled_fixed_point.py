@@ -13,6 +13,7 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.configuration import Policy, PrivacyBudget
 from mtfed.tasks.statistics import NOISE_SCALE, flatten_statistics
+from tests.learning.cohort import VALUE_CHANNELS
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -117,35 +118,43 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.parametrize(
-    ("missed_round_count", "lowest_ratio", "tolerance"), [(1, 0.88, 0.12), (6, 0.5, 0.05)]
-)
-def test_a_site_with_most_positives_that_misses_the_last_rounds_counts_again_on_its_return(
-    tmp_path, missed_round_count, lowest_ratio, tolerance
-):
-    datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
-    datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
-    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
-    for _ in range(14 - missed_round_count):
+def train_beside_a_third_site(directory, third_site, *, round_count):
+    """Return a federation after `round_count` rounds, and its datasets. The other sites have 4% positives."""
+    datasets = [
+        third_site,
+        *(create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)),
+    ]
+    federation = create_federation(directory, {"a": BINARY}, datasets)
+    for _ in range(round_count):
         federation.run_round()
+    return federation, datasets
+
+
+@pytest.mark.parametrize(("missed_round_count", "tolerance"), [(1, 0.12), (6, 0.05)])
+def test_a_site_with_most_positives_that_misses_the_last_rounds_hardly_moves_the_mean(
+    tmp_path, missed_round_count, tolerance
+):
+    third_site = create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)
+    federation, datasets = train_beside_a_third_site(
+        tmp_path, third_site, round_count=14 - missed_round_count
+    )
     ratio = compute_mean_ratio(federation, "a", datasets)
     finish_cycle(federation, absent_sites={"site-00"})
-    assert compute_mean_ratio(federation, "a", datasets) > lowest_ratio * ratio
+    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
     federation.run_round()
     finish_cycle(federation)
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=tolerance)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the bias fits the other sites")
-def test_a_site_with_most_positives_that_misses_six_rounds_hardly_moves_the_mean(tmp_path):
-    datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
-    datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
-    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
-    for _ in range(8):
-        federation.run_round()
-    ratio = compute_mean_ratio(federation, "a", datasets)
+@pytest.mark.parametrize("round_count", [3, 6])
+def test_the_absence_of_a_site_whose_codes_explain_its_positives_leaves_the_others_calibrated(
+    tmp_path, round_count
+):
+    rows = create_rows(20_000, {"a": define_outcome(-3.6, 0)}, seed=0)
+    third_site = rows.select_rows(np.sort(np.argsort(-rows.features[:, 0, VALUE_CHANNELS[0]])[:600]))
+    federation, datasets = train_beside_a_third_site(tmp_path, third_site, round_count=round_count)
     finish_cycle(federation, absent_sites={"site-00"})
-    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
+    assert compute_mean_ratio(federation, "a", datasets[1:]) == pytest.approx(1, abs=0.12)
 
 
 @pytest.mark.parametrize("has_absent_site", [False, True])

@@ -117,7 +117,10 @@ def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection
         return replace(state, means=(), is_complete=True)
     # The head's own bias is better only if its last steps had subjects that these rounds lack.
     count = sum(count for site, count in sealed.member_counts[task].items() if site not in unfitted_sites)
-    absence = max(1 - count / max(directive.cycle.fitted_counts[task], 1), 0) / HALF_GAIN_ABSENT_FRACTION
+    fitted_count = directive.cycle.fitted_counts[task]
+    if (attendance := directive.state.get_task(output).attendance) and attendance.absence_error:
+        fitted_count = attendance.delivered_fraction * sum(sealed.member_counts[task].values())
+    absence = max(1 - count / max(fitted_count, 1), 0) / HALF_GAIN_ABSENT_FRACTION
     odds = (absence * absence) * (absence * absence)
     return replace(state, kept_error_fraction=odds / (1 + odds))
 

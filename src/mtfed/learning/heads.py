@@ -12,10 +12,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.codec import Model, Vector, get_head, get_training_head, split_head
 from mtfed.codec.outputs import split_model
+from mtfed.learning.attendance import track_attendance
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.lending import Prior, create_prior
 from mtfed.learning.linear_algebra import (
@@ -27,7 +29,7 @@ from mtfed.learning.linear_algebra import (
 )
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.learning import Attendance, TaskSettings, TaskState
 from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import create_task_type
@@ -250,7 +252,8 @@ def _update_head(
             pooled_mean,
         )
         head = head + compute_head_rate(settings, get_directive(plan).rate) * delivered_fraction * step
-        split_head(head).bias[0] += _compute_bias_step(plan, output, terms, delivered_fraction)
+        state = _record_attendance(plan, output, state, terms, squared_error, delivered_fraction)
+        split_head(head).bias[0] += _compute_bias_step(plan, output, state, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
@@ -352,8 +355,28 @@ def _compute_step(
     return np.append(step / norm, -compute_dot(mean, step)), output_variance
 
 
+def _record_attendance(
+    plan: RoundPlan,
+    output: str,
+    state: TaskState,
+    terms: TaskStatistics,
+    squared_error: float,
+    fraction: float,
+) -> TaskState:
+    """The squared error of a regression does not show its mean, and that under budgets is too noisy."""
+    settings = _get_settings(plan, output)
+    task_type = create_task_type(settings)
+    if task_type.is_continuous or get_task_name(output) in plan.budget_only_tasks:
+        return replace(state, attendance=UNSET)
+    error, noise_variance = _estimate_bias_error(plan, output, terms, next_squared_error=squared_error)
+    rate = compute_head_rate(settings, get_directive(plan).rate)
+    variance = noise_variance + rate * rate * task_type.bias_drift_variance
+    current = Attendance(delivered_fraction=fraction, squared_error=squared_error, bias_error=error)
+    return replace(state, attendance=track_attendance(state.attendance, current, error_variance=variance))
+
+
 def _compute_bias_step(
-    plan: RoundPlan, output: str, terms: TaskStatistics, delivered_fraction: float
+    plan: RoundPlan, output: str, state: TaskState, terms: TaskStatistics, delivered_fraction: float
 ) -> float:
     """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
 
@@ -362,11 +385,11 @@ def _compute_bias_step(
     """
     settings = _get_settings(plan, output)
     error, noise_variance = _estimate_bias_error(plan, output, terms)
+    error -= state.attendance.absence_error if state.attendance else 0
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
-    label_unit = get_state(plan).get_task(output).label_unit
-    drift_variance = label_unit * label_unit * create_task_type(settings).bias_drift_variance + max(
-        error * error - 16 * noise_variance, 0
-    )
+    drift_variance = state.label_unit * state.label_unit * create_task_type(
+        settings
+    ).bias_drift_variance + max(error * error - 16 * noise_variance, 0)
     rate = compute_head_rate(settings, get_directive(plan).rate)
     gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
     # An absent site can have most of the positives, so the error may be that of the absence.
@@ -375,14 +398,23 @@ def _compute_bias_step(
     return -delivered_fraction * gain * error
 
 
-def _estimate_bias_error(plan: RoundPlan, output: str, terms: TaskStatistics) -> tuple[float, float]:
-    """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
+def _estimate_bias_error(
+    plan: RoundPlan, output: str, terms: TaskStatistics, *, next_squared_error: float | None = None
+) -> tuple[float, float]:
+    """Return the mean error of all rows over their mean curvature, and the variance of its noise.
+
+    With `next_squared_error`, the divisor is that of the next round.
+    """
     settings, state = _get_settings(plan, output), get_state(plan).get_task(output)
     squared_error, noise_scale = get_state(plan).squared_errors.get(output), compute_noise_scale(terms)
     error_unit, curvature_unit = create_task_type(settings).get_units(squared_error, state)
     curvature = curvature_unit * _get_bias_curvature(terms)
     row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.
-    mean_curvature = 1.0 if create_task_type(settings).is_continuous else min(squared_error or 0, 0.25)
+    mean_curvature = (
+        1.0
+        if create_task_type(settings).is_continuous
+        else min(next_squared_error or squared_error or 0, 0.25)
+    )
     full_curvature = max(row_gain * float(terms["subject_count"]) * mean_curvature, curvature)
     # All parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
     curvature_noise = curvature_unit * noise_scale / BIAS_INPUT

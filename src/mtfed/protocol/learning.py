@@ -109,6 +109,16 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     whitening_version: int | UnsetType = UNSET
 
 
+class Attendance(Struct, frozen=True, kw_only=True):
+    """An outcome's last training round or, with an `absence_error`, the last one before that absence."""
+
+    delivered_fraction: Fraction
+    squared_error: Positive
+    bias_error: Finite
+    absence_error: Finite = 0.0
+    """The error that the bias keeps on the remaining sites. Both are in logits."""
+
+
 class TaskState(Struct, frozen=True, kw_only=True):
     """What one head's next step needs from its earlier ones. It changes only while the head is fresh."""
 
@@ -128,6 +138,7 @@ class TaskState(Struct, frozen=True, kw_only=True):
     label_mean: Finite | UnsetType = UNSET
     label_deviation: Positive | UnsetType = UNSET
     """Those of a regression's targets, if `mtfed.learning.label_scale` has measured them."""
+    attendance: Attendance | UnsetType = UNSET
 
     @property
     def label_unit(self) -> float:
