@@ -1,25 +1,63 @@
-"""What further cycles reveal about the same subjects. `benchmarks.exposure` measures it with an observer."""
+"""What many rounds and cycles reveal about the same subjects. `benchmarks.exposure` has an observer."""
 
+import dataclasses
+
+import numpy as np
 import pytest
 
-from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value
+from mtfed.learning.directive import get_directive
+from tests.learning.linear_sites import (
+    REGRESSION,
+    create_federation,
+    create_rows,
+    define_value,
+    finish_cycle,
+    split_subjects,
+)
+
+LABELS = {"days": define_value(0)}
 
 
-def sum_precisions(federation):
-    """Run a cycle, and add up the inverse variances of its rounds' encoder noise."""
-    total = 0.0
-    while True:
-        plan = federation.open_round()
-        total += 1 / plan.encoder_noise_variances["days"] if plan.code else 0
-        federation.commit_round(plan, {site: federation.create_payload(plan, site) for site in plan.members})
-        if federation.state.cycle.has_ended:
-            return total
+def compute_delta(federation, plan, site_id="site-00"):
+    results = []
+    federation.create_payload(plan, site_id, transform_result=lambda _, item: results.append(item) or item)
+    return results[0].coefficients
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restart has the noise of the first cycle")
+def measure_label_effect(federation, rows):
+    """Return how far other labels of 40 subjects move a site's delta in a cycle's fourth round."""
+    for _ in range(3):
+        federation.run_round()
+    plan, labels = federation.open_round(), rows.labels["days"].copy()
+    labels[:40] += np.resize(np.float32([-0.3, 0.3]), 40)
+    deltas = []
+    for dataset in (dataclasses.replace(rows, labels={"days": labels}), rows):
+        federation.set_dataset("site-00", split_subjects(dataset))
+        deltas.append(compute_delta(federation, plan))
+    return np.linalg.norm(deltas[0] - deltas[1])
+
+
 def test_a_second_cycle_on_the_same_subjects_reveals_less_than_half_as_much_as_the_first(tmp_path):
-    datasets = [create_rows(100, {"days": define_value(0)}, seed=seed) for seed in range(2)]
+    datasets = [create_rows(300, LABELS, seed=seed) for seed in range(2)]
     federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
-    first = sum_precisions(federation)
+    first = measure_label_effect(federation, datasets[0])
+    variance = federation.open_round().encoder_noise_variances["days"]
+    finish_cycle(federation)
     federation.retraining_count += 1
-    assert sum_precisions(federation) < first / 2
+    federation.run_round()
+    second = measure_label_effect(federation, datasets[0])
+    assert federation.open_round().encoder_noise_variances["days"] == variance
+    assert second**2 < first**2 / 2
+
+
+@pytest.mark.parametrize(("subject_count", "label_weight"), [(200, 0.3), (300, 0.58), (800, 0.87)])
+def test_a_restart_learns_from_the_labels_as_far_as_its_subjects_are_new(
+    tmp_path, subject_count, label_weight
+):
+    federation = create_federation(tmp_path, {"days": REGRESSION}, [create_rows(200, LABELS, seed=0)] * 2)
+    finish_cycle(federation)
+    for site_id in ("site-00", "site-01"):
+        federation.set_dataset(site_id, split_subjects(create_rows(subject_count, LABELS, seed=0)))
+    federation.retraining_count += 1
+    cycle = get_directive(federation.open_round()).cycle
+    assert cycle.label_weights == {"days": pytest.approx(label_weight, abs=0.01)}

@@ -363,16 +363,19 @@ def _record_attendance(
     squared_error: float,
     fraction: float,
 ) -> TaskState:
-    """The squared error of a regression does not show its mean, and that under budgets is too noisy."""
+    """Return `state` with its next `attendance`. Under privacy budgets, the squared error is too noisy."""
     settings = _get_settings(plan, output)
     task_type = create_task_type(settings)
-    if task_type.is_continuous or get_task_name(output) in plan.budget_only_tasks:
+    if get_task_name(output) in plan.budget_only_tasks:
         return replace(state, attendance=UNSET)
     error, noise_variance = _estimate_bias_error(plan, output, terms, next_squared_error=squared_error)
     rate = compute_head_rate(settings, get_directive(plan).rate)
     variance = noise_variance + rate * rate * task_type.bias_drift_variance
     current = Attendance(delivered_fraction=fraction, squared_error=squared_error, bias_error=error)
-    return replace(state, attendance=track_attendance(state.attendance, current, error_variance=variance))
+    attendance = track_attendance(
+        state.attendance, current, error_variance=variance, is_continuous=task_type.is_continuous
+    )
+    return replace(state, attendance=attendance)
 
 
 def _compute_bias_step(

@@ -110,13 +110,13 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
 
 
 class Attendance(Struct, frozen=True, kw_only=True):
-    """An outcome's last training round or, with an `absence_error`, the last one before that absence."""
+    """A head's last training round or, with an `absence_error`, the last one before that absence."""
 
     delivered_fraction: Fraction
     squared_error: Positive
     bias_error: Finite
     absence_error: Finite = 0.0
-    """The error that the bias keeps on the remaining sites. Both are in logits."""
+    """The error that the bias keeps on the remaining sites. Both are in units of the output."""
 
 
 class TaskState(Struct, frozen=True, kw_only=True):
