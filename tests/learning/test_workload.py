@@ -66,8 +66,12 @@ def test_a_round_at_continuous_pace_leaves_the_time_for_its_further_steps(tmp_pa
 
 def test_a_small_task_has_a_lower_weight_in_more_steps(tmp_path, monkeypatch):
     weights = plan_first_round(tmp_path, 10, 1_000_000).task_weights
-    monkeypatch.setattr(workload, "MAXIMUM_STEP_FACTOR", 1)
+    monkeypatch.setattr(workload, "_BASE_EVENT_COUNT", 1)
     assert weights["rare"] < 0.6 * plan_first_round(tmp_path, 10, 1_000_000).task_weights["rare"]
+
+
+def test_tasks_with_ample_events_have_equal_weights_in_more_steps(tmp_path):
+    assert plan_first_round(tmp_path, 200, 40_000).task_weights == pytest.approx({"common": 0.5, "rare": 0.5})
 
 
 def test_a_shorter_round_lowers_the_steps_without_losing_an_encoder_step(tmp_path, monkeypatch):

@@ -173,9 +173,10 @@ def _update_cache(
     )
     row_hashes = rows.rows.hash_subjects()
     retimed_ids = find_changed_subjects(tables["rows"].filter(is_relabelled), row_hashes, "row_hash")
-    subject_ids = pl.concat([subject_ids, retimed_ids]).unique()
-    if (selection := index.select_subjects(subject_ids)).event_count > event_limit:
-        return None
+    if not retimed_ids.is_in(subject_ids.implode()).all():
+        subject_ids = pl.concat([subject_ids, retimed_ids]).unique()
+        if (selection := index.select_subjects(subject_ids)).event_count > event_limit:
+            return None
     reader, row_hashes = reader.copy(selection), pl.concat([tables["rows"].remove(is_relabelled), row_hashes])
     assert previous.cache.header.event_files and isinstance(cached.training.features, EventFeatures)
     with EventFiles.open_persistent(cache_directory, previous.cache.header.event_files) as files:

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from mtfed.learning.directive import Directive
 from mtfed.learning.learner import PlanningContext
-from mtfed.learning.weights import normalize_weights
+from mtfed.learning.weights import compute_row_gain, compute_task_weights, normalize_weights
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
@@ -22,6 +23,8 @@ _EVENTS_PER_FACTOR = 70_000
 """With fewer events in all tasks for each multiple of the steps, the encoder overfits."""
 _BASE_EVENT_COUNT = 1000
 """A task with this many events affords `training.step_count`, and a larger one the root of its multiple."""
+_AMPLE_EVENT_COUNT = 30_000
+"""In more steps, a task's weight follows its events, up to this many. Beyond, it lacks steps and not data."""
 _ROW_SECONDS = 1.5e-4
 _PARAMETER_ROWS_PER_SECOND = 4e10
 """One core trains a row in the first, plus the encoder's parameters over the second."""
@@ -52,9 +55,17 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
         directive = replace(directive, state=replace(state, step_factor=factor, expected_rms=UNSET))
     if factor == 1:
         return directive
-    weights = {
-        task: value * min(task_factors[task] / factor, 1) for task, value in directive.task_weights.items()
+    counts = {
+        task: min(count * compute_row_gain(state.get_task(task).row_ratio), _AMPLE_EVENT_COUNT)
+        for task, count in directive.event_counts.items()
     }
+    weights = compute_task_weights(
+        counts,
+        directive.event_counts,
+        settings.aggregation.task_weight_exponent,
+        code_count=count_path_codes(context.definition.features),
+    )
+    weights = {task: value * min(task_factors[task] / factor, 1) for task, value in weights.items()}
     return replace(directive, task_weights=normalize_weights(weights))
 
 

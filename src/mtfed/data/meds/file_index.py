@@ -4,7 +4,7 @@ import functools
 import operator
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import polars as pl
@@ -40,6 +40,8 @@ class Selection:
     event_count: int
     is_partial: bool
     """Whether the files have other subjects."""
+    frames: list[pl.DataFrame] = field(default_factory=list)
+    """The events of a small selection, once they are read, so that a second pass decodes no file."""
 
 
 @dataclass(frozen=True)

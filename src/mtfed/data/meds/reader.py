@@ -50,6 +50,7 @@ _LABEL_VALUE_COLUMNS = list(
 MAXIMUM_EVENT_COUNT = 2_000_000_000
 MAXIMUM_LABEL_COUNT = 250_000_000
 """Of one task."""
+_RETAINED_EVENT_COUNT = 2_000_000
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
@@ -147,6 +148,10 @@ class MedsReader:
             return list(batches) if file.row_count <= BATCH_ROW_COUNT else batches
 
         batches = (batch for batches in map_ahead(read_batches, files) for batch in batches)
+        if selection and selection.event_count <= _RETAINED_EVENT_COUNT:
+            if not selection.frames and (tables := list(batches)):
+                selection.frames.append(pl.concat(tables, how="diagonal", rechunk=True))
+            return iter(selection.frames)
         frames = group_subjects(files, batches, self.temporary_directory)
         total = selection.event_count if selection else self.count_events()
         return track_progress("Reading events", iterate_ahead(frames), total, count_items=len)

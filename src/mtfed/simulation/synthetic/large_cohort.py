@@ -2,6 +2,7 @@
 
 import functools
 import json
+import operator
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from mtfed.data.meds.directory import HELD_OUT_SPLIT, TRAIN_SPLIT, TUNING_SPLIT
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata
 from mtfed.data.output import format_site_name, write_federation_files
+from mtfed.data.pipeline import map_ahead
 from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, write_rules
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import TaskSettings
@@ -94,12 +96,10 @@ class LargeCohort:
         self._label_counts = allocate_labels(generator, self.site_sizes, Variant())
 
     def write_site(self, sites_directory: Path, site_index: int) -> None:
-        for write_part in self.list_site_jobs(sites_directory, site_index):
-            write_part()
+        list(map_ahead(operator.call, self.list_site_jobs(sites_directory, site_index)))
 
     def write_test_set(self, directory: Path) -> None:
-        for write_part in self.list_test_jobs(directory):
-            write_part()
+        list(map_ahead(operator.call, self.list_test_jobs(directory)))
 
     def list_site_jobs(self, sites_directory: Path, site_index: int) -> list[Callable[[], None]]:
         directory = sites_directory / format_site_name(site_index)
