@@ -15,6 +15,7 @@ import numpy as np
 import polars as pl
 import psutil
 
+import mtfed
 from benchmarks.speed.cluster import update_federation
 from mtfed.simulation.synthetic.large_cohort import HOURLY_TASK, SHARD_STAY_COUNT, TASK_NAMES, LargeCohort
 from mtfed.site.state import SiteState, read_recomputable_file
@@ -120,7 +121,7 @@ class SiteBenchmark(contextlib.ExitStack):
         rows = pl.scan_parquet(self._data_directory / "labels" / HOURLY_TASK).select(
             "subject_id", "prediction_time"
         )
-        for row_count in (1, 1_000_000, 5_000_000):
+        for row_count in (1, 1_000_000, 4_000_000):
             rows.tail(row_count).collect().write_parquet(index_path)
             options = [
                 "--index",
@@ -131,6 +132,9 @@ class SiteBenchmark(contextlib.ExitStack):
                 self._directory / f"predictions-{row_count}",
             ]
             self._run_command(f"predict {row_count:,}", "predict", model, self._data_directory, *options)
+        predictor, start_time = mtfed.load_model(model), time.perf_counter()
+        predictions = predictor.predict(self._data_directory, tasks=[HOURLY_TASK], index_path=index_path)
+        print(f"Predictor.predict {predictions.height / (time.perf_counter() - start_time):8,.0f} rows/s")
 
     def _start_process(self, *arguments: object) -> psutil.Process:
         process = psutil.Popen(

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from mtfed.coordinator.replica import run_replica
+from mtfed.data import site_cache
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
 from mtfed.site.activity import read_activity
@@ -151,6 +152,27 @@ async def test_a_blocked_read_is_shown_at_the_site_and_delays_no_round(start_fed
         is_mounted.set()
     await wait_for_installation(site, 2)
     assert read_activity(site).blocking_error is None
+
+
+async def test_a_long_load_that_advances_is_no_error(start_federation, monkeypatch):
+    federation = await start_federation(minimum_site_count=2)
+    site = await federation.enroll_site()
+    monkeypatch.setattr(progress, "COMPUTATION_TIMEOUT_SECONDS", 1.0)
+    may_finish, write_cache = threading.Event(), site_cache.write_cache
+
+    def write_when_allowed(*arguments, **options):
+        may_finish.wait()
+        write_cache(*arguments, **options)
+
+    monkeypatch.setattr(site_cache, "write_cache", write_when_allowed)
+    shutil.rmtree(site.cache_directory)
+    try:
+        federation.start_site(site)
+        await wait_for_outcome(federation, "alpha", "loading")
+        await wait_until(lambda: read_activity(site).blocking_error is None)
+    finally:
+        may_finish.set()
+    await wait_for_installation(site, 0)
 
 
 @pytest.mark.parametrize("fork_version", [1, 3, 5])

@@ -33,6 +33,7 @@ SiteOutcome = Literal[
     "uploaded",
     "declined",
     "stalled",
+    "loading",
     "behind",
     "late",
     "included",
@@ -138,7 +139,9 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     @property
     def is_available(self) -> bool:
         """Whether the site can deliver an update to a round that stays open for it."""
-        return self.is_contributing or (self.state == "enrolled" and self.outcome in ("behind", "late"))
+        return self.is_contributing or (
+            self.state == "enrolled" and self.outcome in ("loading", "behind", "late")
+        )
 
     @property
     def is_contributing(self) -> bool:

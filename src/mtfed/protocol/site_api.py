@@ -384,6 +384,12 @@ class Phase(enum.StrEnum):
     UPLOADING = "uploading"
     STALLED = "stalled"
     """Its work has made no progress for too long."""
+    LONG_LOAD = "long_load"
+    """It has been loading its data for as long, but advances."""
+
+    @property
+    def is_blocked(self) -> bool:
+        return self in (Phase.STALLED, Phase.LONG_LOAD)
 
 
 class HeartbeatRequest(Struct, frozen=True, kw_only=True):

@@ -21,6 +21,17 @@ def ignore_progress(description: str, completed: int, total: int) -> None:
 
 
 _callback: ContextVar[ProgressCallback | None] = ContextVar("progress_callback", default=None)
+_observer: ContextVar[Callable[[], None]] = ContextVar("progress_observer", default=lambda: None)
+
+
+@contextlib.contextmanager
+def observe_progress(observe_item: Callable[[], None]) -> Iterator[None]:
+    """Call `observe_item` after every item of `track_progress`."""
+    token = _observer.set(observe_item)
+    try:
+        yield
+    finally:
+        _observer.reset(token)
 
 
 @contextlib.contextmanager
@@ -42,6 +53,7 @@ def track_progress(
     for item in items:
         yield item
         completed += count_items(item)
+        _observer.get()()
         if time.monotonic() >= next_time and report_progress:
             report_progress(description, completed, total)
         elif time.monotonic() >= next_time:

@@ -60,11 +60,10 @@ class ActivityRecorder:
         ]
         self._write_activity(replace(self._activity, rounds=(entry, *earlier)[:_ROUND_COUNT]))
 
-    def set_blocking_error(self, blocking_error: str | None, *, is_routine: bool = False) -> None:
-        """A cause that `is_routine`, such as a long load, is not logged as an error."""
+    def set_blocking_error(self, blocking_error: str | None) -> None:
         if blocking_error != self._activity.blocking_error:
             if blocking_error is not None:
-                _logger.log(logging.INFO if is_routine else logging.ERROR, "%s", blocking_error)
+                _logger.error("%s", blocking_error)
             self._write_activity(replace(self._activity, blocking_error=blocking_error))
 
     def set_excluded_tasks(self, explanations: dict[str, str]) -> None:

@@ -24,6 +24,7 @@ from mtfed.protocol.site_api import (
     PollResponse,
     RegisterTasksRequest,
 )
+from mtfed.runtime.progress import observe_progress
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
@@ -156,12 +157,10 @@ class _SiteLoop:
         if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
             reason = self._trainer_failure.reason if self._trainer_failure else None
         self._client.egress.failure_reason = reason
-        stall = self._progress.describe_stall()
-        description = stall or (str(failure) if failure else None)
+        description = self._progress.describe_stall() or (str(failure) if failure else None)
         if (error := self._client.connection_error) is not None:
             description = f"the running site's requests fail: {error}"
-        is_loading = description == stall and self._progress.phase is Phase.LOADING
-        self._recorder.set_blocking_error(description, is_routine=is_loading)
+        self._recorder.set_blocking_error(description)
 
     async def _synchronize_federation(self) -> FederationResponse:
         """Fetch the federation: at the start, after a failure and when its tasks or model change."""
@@ -297,12 +296,15 @@ class _SiteLoop:
         start_time = time.monotonic()
         is_retry_due = start_time >= self._load_retry_time
         previous_admission = self._trainers.admission
-        try:
-            trainer = await run_computation(
-                lambda: self._trainers.get_trainer(
+
+        def load_trainer() -> SiteTrainer:
+            with observe_progress(self._progress.report_loaded_part):
+                return self._trainers.get_trainer(
                     federation.get_latest_definition(), federation.tasks, retries_failure=is_retry_due
                 )
-            )
+
+        try:
+            trainer = await run_computation(load_trainer)
             if not self._registration.label_counts:
                 await self._exclusion_guard.check_return(trainer, self._participation.last_decline)
             self._trainer_failure = None

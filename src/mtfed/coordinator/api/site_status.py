@@ -21,6 +21,11 @@ _DUPLICATE_ALERT_SECONDS = 3600.0
 """The alert outlasts the second process, which may have run only briefly."""
 _STALLING_REFUSAL_COUNT = 2
 _UNSTATED_RELEASE = "0.4.3 or earlier"
+_PHASE_OUTCOMES: dict[Phase, SiteOutcome] = {
+    Phase.STALLED: "stalled",
+    Phase.LONG_LOAD: "loading",
+    Phase.CATCHING_UP: "behind",
+}
 _RECOVERIES = {
     "absent": "An absent site rejoins by itself once it runs.",
     "stalled": "A stalled site needs a restart.",
@@ -63,8 +68,8 @@ def list_site_statuses(
         has_declined = process.declined_round >= max(last_finished_round, update_round + 1)
         if process.failure_reason or (has_declined and process.decline_reason != DeclineReason.OUT_OF_TIME):
             return "declined"
-        if process.phase in (Phase.STALLED, Phase.CATCHING_UP):
-            return "stalled" if process.phase is Phase.STALLED else "behind"
+        if process.phase in _PHASE_OUTCOMES:
+            return _PHASE_OUTCOMES[process.phase]
         if has_declined or process.backoff.missed_round > update_round:
             return "late"
         is_included = site_id in included and included[site_id].round_number == last_finished_round

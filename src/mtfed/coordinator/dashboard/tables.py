@@ -17,7 +17,7 @@ PAGE_SIZE = 100
 _MAXIMUM_MAPPED_COUNT = 500
 _NAMED_SITE_COUNT = 8
 _CONDITION_ORDER = (
-    *("suspended", "absent", "outdated", "stalled", "declined", "behind", "late"),
+    *("suspended", "absent", "outdated", "stalled", "declined", "loading", "behind", "late"),
     *("active", "unknown", "invited", "revoked"),
 )
 _NUMBER = re.compile("([0-9]+)")

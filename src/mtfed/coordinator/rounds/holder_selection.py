@@ -52,7 +52,7 @@ def select_key_holders(
             continue
         has_offer = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
         if has_offer and is_running(process, context):
-            is_behind = process.phase in (Phase.CATCHING_UP, Phase.STALLED)
+            is_behind = process.phase is Phase.CATCHING_UP or process.phase.is_blocked
             refusal_count = refusal_counts.get(process.site_id, 0)
             health_groups[not is_responsive(process, context), refusal_count, is_behind].append(process)
     holders: list[KeyHolder] = []

@@ -407,7 +407,7 @@ def _estimate_transfer_seconds(size: int, kilobits_per_second: int | None) -> fl
 def _has_stayed_online(process: ProcessRecord, context: RoundContext) -> bool:
     if process.delivered_round >= context.round_number:
         return True
-    has_failed = process.phase is Phase.STALLED or (
+    has_failed = process.phase.is_blocked or (
         process.declined_round == context.round_number
         and process.decline_reason not in _TRAINING_DECLINE_REASONS
     )

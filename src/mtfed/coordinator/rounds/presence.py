@@ -37,7 +37,7 @@ def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: fl
     has_answered = (
         process.handled_round >= context.round_number or process.declined_round == context.round_number
     )
-    if has_answered or process.phase is Phase.STALLED:
+    if has_answered or process.phase.is_blocked:
         return False
     if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
         return True
@@ -120,5 +120,5 @@ def _is_preparing(process: ProcessRecord, context: RoundContext) -> bool:
 
 def _get_silent_seconds(process: ProcessRecord, now: float) -> float:
     """Return the time since the last request of a process that is overdue or stalled, or else 0."""
-    is_silent = process.is_disconnected or now >= process.due_at or process.phase is Phase.STALLED
+    is_silent = process.is_disconnected or now >= process.due_at or process.phase.is_blocked
     return now - process.seen_at if is_silent else 0.0

@@ -20,7 +20,6 @@ from mtfed.coordinator.rounds.liveness import Backoff, LivenessTable, ProcessRec
 from mtfed.coordinator.rounds.pace import PaceHistory, RoundPace
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyHolder
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import Phase
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
 _RARE_SITE_COUNT = 10
@@ -294,6 +293,6 @@ class RoundMachine:
         """Whether the process that has the key is connected and shows no sign of a fault."""
         return any(
             presence.is_responsive(process, context)
-            and not (process.failure_reason or process.phase is Phase.STALLED)
+            and not (process.failure_reason or process.phase.is_blocked)
             for process in self._iterate_holder_processes(holder)
         )

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from mtfed.data.features.channels import EventArrays
 from mtfed.data.features.event_table import EventTable
 from mtfed.protocol.base import Count, Struct
+from mtfed.runtime.progress import track_progress
 from mtfed.storage.files import translate_write_errors
 
 ARRAY_TYPES = {
@@ -139,7 +140,8 @@ def has_valid_checksums(cache_directory: Path, record: EventFilesRecord) -> bool
 def hash_file_range(file: IO[bytes], size: int) -> bytes:
     """Hash the next `size` bytes of `file`."""
     hasher = blake3()
-    for start in range(0, size, _BLOCK_SIZE):
+    starts = range(0, size, _BLOCK_SIZE)
+    for start in track_progress("Verifying the cache", starts, len(starts)):
         hasher.update(file.read(min(_BLOCK_SIZE, size - start)))
     return hasher.digest()
 

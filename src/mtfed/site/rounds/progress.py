@@ -21,6 +21,8 @@ COMPUTATION_TIMEOUT_SECONDS = 10.0
 """Loading or training that reports no progress for this long is stalled."""
 _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
 _TRANSFER_TIMEOUT_SECONDS = 30.0
+_LOAD_TIMEOUT_SECONDS = 120.0
+"""A load that has read a part this recently is long, and not stalled. No round waits for either."""
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +39,7 @@ class PhaseTracker:
         self._subject = ""
         self._progress_time = time.monotonic()
         self._longest_batch_seconds = 0.0
+        self._loaded_part_time = -math.inf
         self._idle_time = self._phase_time = self._progress_time
         self._phase_seconds = defaultdict[str, float](float)
         self._is_busy = asyncio.Event()
@@ -47,7 +50,7 @@ class PhaseTracker:
         self._record_phase_time()
         if self.phase is Phase.IDLE:
             self._idle_time = self._progress_time
-        self.phase, self._subject = phase, subject
+        self.phase, self._subject, self._loaded_part_time = phase, subject, -math.inf
         if phase is Phase.IDLE:
             self._is_busy.clear()
         else:
@@ -67,6 +70,17 @@ class PhaseTracker:
         if self.phase is Phase.TRAINING:
             self._longest_batch_seconds = max(self._longest_batch_seconds, now - self._progress_time)
         self._progress_time = now
+
+    def report_loaded_part(self) -> None:
+        self._loaded_part_time = time.monotonic()
+
+    @property
+    def reported_phase(self) -> Phase:
+        if self.is_stalled:
+            is_loading = time.monotonic() - self._loaded_part_time < _LOAD_TIMEOUT_SECONDS
+            return Phase.LONG_LOAD if is_loading else Phase.STALLED
+        is_behind = self.phase is Phase.DOWNLOADING and time.monotonic() >= self.awaited_until
+        return Phase.CATCHING_UP if is_behind else self.phase
 
     def _report_transfer_progress(self) -> None:
         """A transfer in the background is no evidence that a computation advances."""
@@ -89,7 +103,7 @@ class PhaseTracker:
         return time.monotonic() - self._progress_time > timeout_seconds
 
     def describe_stall(self) -> str | None:
-        if not self.is_stalled:
+        if self.reported_phase is not Phase.STALLED:
             return None
         return f"the site is waiting for {self._subject}, and rounds continue without it meanwhile"
 
@@ -129,9 +143,8 @@ class PhaseTracker:
                     await client.wait_before_retry(failure_count)
 
     async def _send_heartbeat(self, client: SiteClient, url: str) -> None:
-        is_behind = self.phase is Phase.DOWNLOADING and time.monotonic() >= self.awaited_until
         request = HeartbeatRequest(
-            phase=Phase.STALLED if self.is_stalled else Phase.CATCHING_UP if is_behind else self.phase,
+            phase=self.reported_phase,
             closed_round=self.closed_round,
             uplink_kilobits_per_second=client.link.kilobits_per_second,
         )

@@ -10,6 +10,7 @@ const OUTCOME_TONES = {
   outdated: "critical",
   stalled: "critical",
   declined: "warning",
+  loading: "warning",
   behind: "warning",
   late: "warning",
   active: "accent",
