@@ -8,3 +8,24 @@ Freezing the large matrices costs .015, .045 and .039 with seeds 1 to 3 at 69c31
 
 **Fix.** `tests/learning/test_large_matrices.py` applied its limit of .02 to the mean of three seeds for a while. It has its single seed again, whose frozen gap is .042 at b411226. The .015 lay
 within the spread between draws, and no commit was found that lowered the mean. Each expected failure tries five or six seeds with its old limit, and passes only if all do.
+
+## The same tests on another CPU
+
+Two tests that passed on an Intel Xeon failed at the same commit, 19083266, on an AMD EPYC. The thread count made no difference.
+A simulated site's key still contained the base model's hash, so the last bit of a sum chose the rows and the noise of every later round.
+
+The skill of `test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects`, and of its control, on the EPYC:
+
+| Kernels | Key with the hash | Key without it |
+|---|---|---|
+| AVX-512 | .1874, .2091 | .17929, .21282 |
+| `ATEN_CPU_CAPABILITY=avx2 OPENBLAS_CORETYPE=Haswell` | .2015, .2008 | .17929, .21282 |
+| `MKL_CBWR=COMPATIBLE` | .2081, .2214 | .17930, .21281 |
+
+| Option | Result |
+|---|---|
+| Pin every library to one instruction set | Not tried. It would leave the kernels that users run untested, and each change of the code would still draw anew |
+| Omit the hash from a simulated site's key | **Chosen.** Runs with one seed are now paired across CPUs and commits. A deployed site keeps the hash |
+
+The new draw failed that test. Over nine seeds its ratio is .96 with a standard deviation of .08, against a limit of .9, so it now takes the mean of six.
+The test of heads without a signal allowed one false positive in 4 heads, and now allows 4 in 16. Six seeds each gave 1.

@@ -32,7 +32,8 @@ def run_training_rounds(federation):
 
 def test_a_head_without_a_signal_says_so_and_predicts_its_mean(tmp_path):
     """One such head in 20 has evidence by chance."""
-    labels = {"days": LABELS["days"]} | dict.fromkeys("abcd", LABELS["noise"])
+    noise_tasks = [f"noise_{index}" for index in range(16)]
+    labels = {"days": LABELS["days"]} | dict.fromkeys(noise_tasks, LABELS["noise"])
     datasets, holdout = (
         [create_rows(200, labels, seed=seed) for seed in range(5)],
         create_rows(3000, labels, seed=9),
@@ -40,13 +41,13 @@ def test_a_head_without_a_signal_says_so_and_predicts_its_mean(tmp_path):
     federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY) | {"days": REGRESSION}, datasets)
     run_training_rounds(federation)
     encoder = federation.model.encoder
-    assert np.mean([compute_skill(federation, task, holdout) for task in "abcd"]) < 0
+    assert np.mean([compute_skill(federation, task, holdout) for task in noise_tasks]) < 0
     finish_cycle(federation)
     assert federation.manifest.answers and federation.model.encoder is encoder
     assert federation.manifest.heads["days"].state == "converged"
     assert compute_skill(federation, "days", holdout) > 0.78
     tasks = [task for task, head in federation.manifest.heads.items() if head.state == "no_evidence"]
-    assert len(tasks) >= 3
+    assert len(tasks) >= 0.75 * len(noise_tasks)
     for task in tasks:
         expected = np.mean([dataset.labels[task] for dataset in datasets])
         risks = predict_means(federation, task, holdout)

@@ -84,14 +84,18 @@ def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(
         [create_rows(1500, labels, seed=seed) for seed in range(2)],
         create_rows(4000, labels, seed=1000),
     )
-    control = create_federation(tmp_path, tasks, datasets)
-    finish_cycle(control)
-    federation = create_federation(tmp_path, tasks, [rows.select_rows(slice(100)) for rows in datasets])
-    finish_cycle(federation)
-    for index, rows in enumerate(datasets):
-        federation.set_dataset(f"site-{index:02}", split_subjects(rows))
-    assert run_challenger(federation).reason is CycleReason.GROWTH
-    assert compute_skill(federation, "death", holdout) > 0.9 * compute_skill(control, "death", holdout)
+    pilot_datasets, skills = [rows.select_rows(slice(100)) for rows in datasets], []
+    for seed in range(6):  # One seed's ratio has a standard deviation of 0.08.
+        control = create_federation(tmp_path, tasks, datasets, seed=seed)
+        finish_cycle(control)
+        federation = create_federation(tmp_path, tasks, pilot_datasets, seed=seed)
+        finish_cycle(federation)
+        for index, rows in enumerate(datasets):
+            federation.set_dataset(f"site-{index:02}", split_subjects(rows))
+        assert run_challenger(federation).reason is CycleReason.GROWTH
+        skills.append([compute_skill(item, "death", holdout) for item in (federation, control)])
+    skill, control_skill = np.mean(skills, axis=0)
+    assert skill > 0.9 * control_skill
 
 
 def test_an_outcome_beside_precise_regressions_keeps_its_skill_with_200_codes(tmp_path, monkeypatch):
