@@ -155,10 +155,11 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
     if idle:
         print("replica idle CPU:", *(f"{share:.1%}" for share in await idle))
     fault_rounds = (arguments.kill_round, workload.reconnection_round, workload.key_holder_crash_round)
-    plain_rounds = report.rounds[1 : min(filter(None, fault_rounds), default=workload.last_round + 1) - 1]
+    plain_rounds = report.rounds[1 : min(filter(None, fault_rounds), default=workload.last_round) - 1]
     print(*format_phases([run], first_round=2), sep="\n")
     if plain_rounds and not idle:
-        print(*usage.format_usage(plain_rounds, site_count=workload.site_count), sep="\n")
+        ended_at = report.rounds[len(plain_rounds) + 1].opened_at
+        print(*usage.format_usage(plain_rounds, site_count=workload.site_count, ended_at=ended_at), sep="\n")
     print("updates by round:", *(entry.update_count for entry in report.rounds))
     print(
         "replica peak resident GB:", *(f"{size / 1e9:.2f}" for size in monitor.peak_resident_bytes.values())

@@ -75,8 +75,10 @@ class UsageMonitor:
         start, end = np.interp([start_time, end_time], times, values)
         return float(end - start)
 
-    def format_usage(self, rounds: Sequence[RoundReport], *, site_count: int) -> Iterator[str]:
-        """Yield the means of `rounds`, which are consecutive."""
+    def format_usage(
+        self, rounds: Sequence[RoundReport], *, site_count: int, ended_at: float
+    ) -> Iterator[str]:
+        """Yield the means of `rounds`, which are consecutive. The next one opens at `ended_at`."""
         replica_count = len(self._cluster.replicas)
         divisors = dict.fromkeys((*_REPLICA_ROLES, "in", "out"), replica_count)
         divisors |= {"generator": 1, "disk": 1, "drops": 1000}
@@ -98,17 +100,13 @@ class UsageMonitor:
                 for name, divisor in divisors.items()
             )
             yield f"{phase}: " + "/".join(f"{rate / np.diff(periods).sum():.2f}" for rate in rates)
-        # A round's CPU time is counted from one end of training to the next, so the last one is left out.
-        if site_round_count := site_count * (len(rounds) - 1):
-            milliseconds = {
-                role: 1000
-                * self._measure_increase(role, *times[[0, -1], 0])
-                / site_round_count
-                / divisors[role]
-                for role in (*_REPLICA_ROLES, "generator")
-            }
-            milliseconds["replica"] = sum(milliseconds[role] for role in _REPLICA_ROLES)
-            yield "CPU ms per site and round: " + ", ".join(
-                f"{role} {value:.2f}" for role, value in milliseconds.items()
-            )
+        period, site_round_count = (rounds[0].opened_at, ended_at), site_count * len(rounds)
+        milliseconds = {
+            role: 1000 * self._measure_increase(role, *period) / site_round_count / divisors[role]
+            for role in (*_REPLICA_ROLES, "generator")
+        }
+        milliseconds["replica"] = sum(milliseconds[role] for role in _REPLICA_ROLES)
+        yield "CPU ms per site and round: " + ", ".join(
+            f"{role} {value:.2f}" for role, value in milliseconds.items()
+        )
         yield "Peak GB of each replica: " + " ".join(f"{size / 1e9:.2f}" for size in self.peak_bytes.values())
