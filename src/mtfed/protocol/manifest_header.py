@@ -7,6 +7,7 @@ The functions transform the stored bytes without decoding them as a `Manifest`, 
 structs have further fields, derives the same bytes.
 """
 
+import functools
 import itertools
 from collections import defaultdict
 from typing import Annotated
@@ -80,6 +81,12 @@ class ManifestTree:
         index = _get_leaf_index(site_id, self._depth)
         siblings = (level[(index >> height) ^ 1] for height, level in enumerate(self._levels[:-1]))
         return SiteProof(leaf=self._leaves[index], siblings=tuple(siblings))
+
+
+@functools.lru_cache(maxsize=1)
+def build_manifest_tree(encoded_manifest: bytes) -> ManifestTree:
+    """A replica needs the newest tree before the commit, and again for every site right after it."""
+    return ManifestTree(encoded_manifest)
 
 
 def select_site_manifest(record: VersionRecord, encoded_manifest: bytes) -> bytes:

@@ -30,7 +30,7 @@ from mtfed.protocol.commands import CommandId, CommandResult, LogPosition
 from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.protocol.manifest_header import ManifestTree
+from mtfed.protocol.manifest_header import build_manifest_tree
 from mtfed.protocol.masking import NoiseScope
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
@@ -336,7 +336,7 @@ def create_version_record(
         version=manifest.version,
         round_number=manifest.round_number,
         manifest_hash=hash_bytes(encoded_manifest),
-        header_hash=hash_bytes(ManifestTree(encoded_manifest).header),
+        header_hash=hash_bytes(build_manifest_tree(encoded_manifest).header),
         model_hash=manifest.model_hash,
         snapshot_size=snapshot_size,
         step_hash=manifest.step_hash,

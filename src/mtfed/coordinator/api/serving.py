@@ -1,6 +1,7 @@
 """The server side of the HTTP conventions: request bodies, error responses and ranged downloads."""
 
 import asyncio
+import functools
 import logging
 import os
 import re
@@ -73,16 +74,16 @@ class RequestOutcomes:
     """
 
     def __init__(self, metrics: Metrics, *, disconnects_if_unavailable: bool = False) -> None:
-        self._requests = metrics.requests
+        self._get_counter = functools.cache(metrics.requests.labels)
         self._disconnects_if_unavailable = disconnects_if_unavailable
         self._disconnections = TokenBucket(_DISCONNECTIONS_PER_SECOND, _DISCONNECTION_BURST)
 
     def record_success(self, route: str) -> None:
-        self._requests.labels(route, "ok").inc()
+        self._get_counter(route, "ok").inc()
 
     def record_refusal(self, route: str, refusal: ErrorResponse) -> bool:
         """Return whether to close the connection."""
-        self._requests.labels(route, refusal.code).inc()
+        self._get_counter(route, refusal.code).inc()
         _logger.debug("refused %s: %s", route, refusal.message)
         may_disconnect = self._disconnects_if_unavailable and refusal.code is ErrorCode.UNAVAILABLE
         return may_disconnect and self._disconnections.take_token()

@@ -15,7 +15,7 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
-from mtfed.protocol.manifest_header import ManifestTree
+from mtfed.protocol.manifest_header import ManifestTree, build_manifest_tree
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
 from mtfed.storage import records
 from mtfed.storage.rebuilding import Rebuilder
@@ -112,7 +112,7 @@ class History:
             first_round = page[-1].round_number + 1
 
     async def _build_manifest_tree(self, key: BlobKey) -> ManifestTree:
-        return await asyncio.to_thread(ManifestTree, await self._replicator.read_required_blob(key))
+        return await asyncio.to_thread(build_manifest_tree, await self._replicator.read_required_blob(key))
 
     async def _read_commit_time(self, version: int) -> float | None:
         """Return the Unix time of `version`. Version 0 has none."""

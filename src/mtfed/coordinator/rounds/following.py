@@ -11,7 +11,9 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.coordinator.rounds.key_holders import needs_answers
+from mtfed.protocol.base import encode
 from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.manifest_header import build_manifest_tree
 from mtfed.protocol.rounds import Receipt
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage.records import RoundRecord, RoundState
@@ -54,7 +56,8 @@ class RoundFollower:
             if not needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers)):
                 if not self._election.is_leader:
                     with contextlib.suppress(RoundRefusedError):
-                        await self._aggregator.aggregate_round(record, receipts, answers)
+                        aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
+                        build_manifest_tree(encode(aggregate.manifest))  # While the leader commits.
                 return
             with contextlib.suppress(RoundRefusedError):  # While the key holders answer.
                 await self._collector.collect_updates(plan, receipts)

@@ -112,17 +112,17 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
 
     def shift_times(self, seconds: float) -> Self:
         """Return a copy for a clock that is `seconds` ahead."""
-        names = (
-            "first_seen_at",
-            "seen_at",
-            "timeout_started_at",
-            "ready_at",
-            "transfer_ends_at",
-            "offered_at",
-            "heartbeat_ends_at",
+        return replace(
+            self,
+            first_seen_at=self.first_seen_at + seconds,
+            seen_at=self.seen_at + seconds,
+            timeout_started_at=self.timeout_started_at + seconds,
+            ready_at=self.ready_at + seconds,
+            transfer_ends_at=self.transfer_ends_at + seconds,
+            offered_at=self.offered_at + seconds,
+            heartbeat_ends_at=self.heartbeat_ends_at + seconds,
+            backoff=replace(self.backoff, ends_at=self.backoff.ends_at + seconds),
         )
-        backoff = replace(self.backoff, ends_at=self.backoff.ends_at + seconds)
-        return replace(self, backoff=backoff, **{name: getattr(self, name) + seconds for name in names})
 
 
 @dataclass(frozen=True)

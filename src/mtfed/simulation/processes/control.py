@@ -79,10 +79,10 @@ class Control(Struct, frozen=True, kw_only=True):
         return Path(self.directory, "markers.msgpack")
 
     def read_switches(self) -> Switches:
-        try:
-            return decode(Path(self.directory, "switches.msgpack").read_bytes(), Switches)
-        except FileNotFoundError:
+        """Each reading of the clock calls it, so the usual case costs only one system call."""
+        if not os.access(path := f"{self.directory}/switches.msgpack", os.F_OK):
             return Switches()
+        return decode(Path(path).read_bytes(), Switches)
 
     def update_switches(self, **changes: object) -> None:
         temporary_path = Path(self.directory, "switches.tmp")
@@ -91,14 +91,13 @@ class Control(Struct, frozen=True, kw_only=True):
 
     def report_step(self, step: str, round_number: int) -> bool:
         """Block while the simulator holds this process at `step`. Return whether it is to fail the step."""
-        shared_directory = Path(self.shared_directory)
-        if not (shared_directory / step).exists():
+        if not os.access(f"{self.shared_directory}/{step}", os.F_OK):
             return False
         arrival = Arrival(name=self.name, is_site=self.is_site, step=step, round_number=round_number)
         while True:
             # macOS refuses a connection while the listener's backlog is full.
             with contextlib.suppress(ConnectionRefusedError), socket.socket(socket.AF_UNIX) as connection:
-                connection.connect(str(get_socket_path(shared_directory)))
+                connection.connect(str(get_socket_path(Path(self.shared_directory))))
                 connection.sendall(msgspec.json.encode(arrival) + b"\n")
                 return bool(connection.recv(1))
             time.sleep(0.05)
