@@ -11,7 +11,7 @@ TIMEOUT_SECONDS = 10.0
 
 
 def prepare_fork():
-    envelopes._MAXIMUM_BATCH_LENGTH = 1
+    envelopes._BATCH_LENGTH_LIMITS = (1, 1)
     round_logic.compute_answer_timeout = lambda *_: TIMEOUT_SECONDS
 
     @wrap_attribute(key_holding, "_add_envelopes")
