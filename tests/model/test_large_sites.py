@@ -6,11 +6,19 @@ import numpy as np
 import pytest
 import torch
 
+from mtfed.data.dataset import SiteDataset
 from mtfed.data.features.subject_index import SubjectIndex
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.training import training_features, validation
-from tests.model.training_setup import TASKS, create_dataset, create_trainer, define_federation, train_rounds
+from tests.model.training_setup import (
+    TASKS,
+    create_dataset,
+    create_trainer,
+    define_federation,
+    train_round,
+    train_rounds,
+)
 
 
 @pytest.mark.parametrize("is_sorted", [False, True])
@@ -37,6 +45,24 @@ def test_a_large_validation_set_keeps_all_subjects_of_a_small_task(monkeypatch):
     limited = validation.limit_subjects(dataset)
     assert limited.get_label_counts() == {"level": 200, "trend": 200, "missing": 200, "days": 60}
     assert limited.row_count <= 260
+
+
+@pytest.mark.parametrize(("site_count", "expected_count"), [(1, 3000), (3, 2048), (100, 1024)])
+def test_the_sites_of_a_task_share_the_subjects_of_its_report(
+    tmp_path, monkeypatch, site_count, expected_count
+):
+    monkeypatch.setattr(validation, "compute_head_subject_limit", lambda _: 2000)
+    definition, model = define_federation(tmp_path)
+    dataset = SiteDataset(training=create_dataset(100), validation=create_dataset(3000, seed=1))
+    dataset.validation.labels["days"][60:] = np.nan
+    trainer, site_counts = create_trainer(definition, dataset), dict.fromkeys(TASKS, site_count)
+    first, second = (
+        train_round(trainer, model, round_number=number, noise_site_counts=site_counts).tasks
+        for number in (1, 2)
+    )
+    assert first["level"]["validation"]["subject_count"] == expected_count
+    assert first["days"]["validation"]["subject_count"] == 60
+    assert first["level"]["validation"] == second["level"]["validation"]
 
 
 def test_a_code_that_the_sample_of_a_large_task_lacks_is_not_trained(tmp_path, monkeypatch):

@@ -16,7 +16,7 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.training.local_round import RoundContext
-from mtfed.model.training.sampling import Rows, compute_row_weights
+from mtfed.model.training.sampling import Rows, compute_head_subject_limit, compute_row_weights
 from mtfed.model.training.validation_sums import ValidationRows, compute_sums
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
@@ -29,7 +29,10 @@ MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """A task with more rows has an equal number of each subject's, and at least one."""
 MAXIMUM_VALIDATION_SUBJECT_COUNT = 16_384
 """Rounds use a sample of a task's validation subjects beyond this many."""
+_MINIMUM_SUBJECT_LIMIT = 1024
 
+_REPORT_FACTOR = 4
+"""A quorum's reports of a task have together about this multiple of the subjects of one head sample."""
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
@@ -67,6 +70,7 @@ def add_validation_statistics(context: RoundContext) -> None:
         {name: directive.tasks[name] for name in tasks if name not in unreportable_tasks},
         context.dataset.validation,
         secret_seed=context.secret_seed if context.minimum_subject_count else None,
+        subject_limits={name: _select_subject_limit(context, name) for name in tasks},
     )
     for name, report in reports.items():
         if report is not None:
@@ -86,6 +90,13 @@ def add_validation_statistics(context: RoundContext) -> None:
             add_shared_noise(terms, directive.tasks[name], key=noise_key, site_count=site_count)
 
 
+def _select_subject_limit(context: RoundContext, task: str) -> int:
+    """The limit is a power of two, so that a sample seldom changes, and never by a few subjects."""
+    total_count = _REPORT_FACTOR * compute_head_subject_limit(context.encoder.layout.parameter_count)
+    count = max(total_count // context.directive.noise_site_counts[task], _MINIMUM_SUBJECT_LIMIT)
+    return 1 << (count.bit_length() - 1)
+
+
 def count_validation_rows(context: RoundContext) -> int:
     """Return about how many rows `add_validation_statistics` scores."""
     scopes = (context.directive.validation_scopes.get(name, "report") for name in context.statistics)
@@ -100,11 +111,16 @@ def validate_model(
     dataset: Dataset,
     *,
     secret_seed: bytes | None,
+    subject_limits: Mapping[str, int] = {},
 ) -> dict[str, ValidationReport | None]:
     """Score `tasks` on the same rows in every round. A `secret_seed` of None gives exact sums."""
     rows_by_task, weights = {}, {}
     for name in tasks:
         if name in dataset.labels and len(rows := np.flatnonzero(~np.isnan(dataset.labels[name]))):
+            limit, index = subject_limits.get(name, MAXIMUM_VALIDATION_SUBJECT_COUNT), dataset.subject_index
+            if len(index) > limit:
+                labels = dataset.labels[name]
+                rows = np.sort(index.list_labelled_rows(index.sample_subjects(labels, limit), labels)[0])
             rows_by_task[name], weights[name] = _select_rows(dataset, rows)
     if not rows_by_task:
         return {}
