@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import functools
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
 from mtfed.aggregation.answers import get_answer_size, get_held_terms, summarize_answer
@@ -22,7 +22,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.prefixes import PrefixStore
 from mtfed.coordinator.rounds.receipts import ReceiptWriter
-from mtfed.protocol.base import Buffer
+from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -342,7 +342,7 @@ class AnswerIngest(Ingest):
     def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> Validator:
         if not self._is_open(plan.round_number):
             raise RequestError(ErrorCode.LATE, f"round {plan.round_number} has finished")
-        return functools.partial(_summarize_answer, self._view.get_sorted_receipts(), site_id)
+        return functools.partial(_summarize_answer, encode(list(self._view.receipts.values())), site_id)
 
 
 def _validate_signed_payload(
@@ -356,7 +356,7 @@ def _validate_update(layout: Layout, site_id: str, plan: RoundPlan, payload: Buf
     return validate_update(layout, plan, site_id=site_id, payload=payload)
 
 
-def _summarize_answer(
-    receipts: Sequence[Receipt], site_id: str, plan: RoundPlan, payload: Buffer
-) -> UpdateSummary:
-    return summarize_answer(get_held_terms(plan, site_id), receipts, site_id=site_id, payload=payload)
+def _summarize_answer(receipts: bytes, site_id: str, plan: RoundPlan, payload: Buffer) -> UpdateSummary:
+    """`receipts` are encoded, because pickling thousands would block the event loop."""
+    terms = get_held_terms(plan, site_id)
+    return summarize_answer(terms, decode(receipts, list[Receipt]), site_id=site_id, payload=payload)
