@@ -14,6 +14,7 @@ import pytest
 
 from mtfed.admin.audit import audit_federation
 from mtfed.coordinator.api.listeners import has_peer_closed
+from mtfed.coordinator.processes.channel import Channel
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.protocol.cluster import BlobKind
 from mtfed.runtime.failpoints import Failpoint
@@ -31,6 +32,16 @@ def count_elections(cluster):
     return sum(
         replica.log_path.read_text().count("became the leader") for replica in cluster.replicas.values()
     )
+
+
+@pytest.mark.parametrize("chunk_size", [1, 7, 8, 9, 40_000, 10**6])
+def test_frames_do_not_depend_on_how_the_stream_is_divided(chunk_size):
+    frames, received = [b"a", b"", bytes(range(256)) * 200, b"bc" * 5], []
+    stream = b"".join(len(frame).to_bytes(8) + frame for frame in frames)
+    channel = Channel(received.append)
+    for start in range(0, len(stream), chunk_size):
+        channel.data_received(stream[start : start + chunk_size])
+    assert list(map(bytes, received)) == frames
 
 
 async def test_a_burst_of_handshakes_does_not_change_the_leader(start_cluster):

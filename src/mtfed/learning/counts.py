@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping
+from typing import ClassVar
 
 from mtfed.learning.directive import get_state
 from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
@@ -16,12 +17,27 @@ _TOLERATED_COUNT_RATIO = 1.1
 
 def list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:
     """Return the uncapped count of those of `site_ids` that train `task`. A head's sum has every subject."""
-    members = {site_id: plan.members[site_id] for site_id in site_ids}
-    return {
-        site_id: min(member.uncapped_counts.get(task, member.label_counts[task]), MAXIMUM_LABEL_COUNT)
-        for site_id, member in members.items()
-        if task in member.label_counts
-    }
+    counts = _SubjectIndex.get_counts(plan).get(task, {})
+    if site_ids is plan.members:
+        return dict(counts)
+    return {site_id: counts[site_id] for site_id in site_ids if site_id in counts}
+
+
+class _SubjectIndex:
+    """An aggregation reads each task's counts six times, so those of the last plan are kept."""
+
+    _last: ClassVar[tuple[RoundPlan, dict[str, dict[str, int]]] | None] = None
+
+    @classmethod
+    def get_counts(cls, plan: RoundPlan) -> dict[str, dict[str, int]]:
+        """Return them by task and site."""
+        if (last := cls._last) is None or last[0] is not plan:
+            counts: dict[str, dict[str, int]] = {}
+            for site_id, member in plan.members.items():
+                for task, count in (member.label_counts | member.uncapped_counts).items():
+                    counts.setdefault(task, {})[site_id] = min(count, MAXIMUM_LABEL_COUNT)
+            last = cls._last = (plan, counts)
+        return last[1]
 
 
 def compute_noise_ratio(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> float:

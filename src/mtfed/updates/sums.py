@@ -149,7 +149,7 @@ class UpdateSum:
 
     def _verify_checksum(self, name: str, residues: Residues) -> None:
         """Each update adds 1 to the checksum, so another value shows that masks remain in the sum."""
-        count = sum(name in (ENCODER_SEGMENT, *receipt.summary.tasks) for receipt in self._receipts.values())
+        count = len(self._exponent_limits[name])
         if np.any(compute_checksum(residues) != np.array(count).astype(residues.dtype)):
             message = f"the answers do not remove the masks of {name or 'the encoder'}"
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
