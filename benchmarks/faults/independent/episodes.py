@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -25,6 +26,7 @@ PROGRESS_TIMEOUT_SECONDS = 120
 """It is far below the round's deadline of 510 s, so that a round that waits for a lost process fails."""
 _HALT_SECONDS = 25
 _IDLE_SECONDS = 40
+_OVERLAP_SECONDS = 90
 _COPIED_SITE_COUNT = 24
 
 
@@ -59,6 +61,7 @@ class FaultInjector:
             "rare-sites": self.kill_rare_sites,
             "key-holders": self.kill_key_holders,
             "site-copies": self.run_sites_twice,
+            "overlap": self.overlap_faults,
         }
 
     @contextlib.contextmanager
@@ -314,6 +317,34 @@ class FaultInjector:
         for name in names:
             del self.supervisor.services[name]
             shutil.rmtree(directory / name)
+
+    def overlap_faults(self) -> None:
+        """Crashes, pauses and partitions start and end independently. Only recovery is required afterwards."""
+        sites, deadline = list(self.deployment.regions), time.monotonic() + _OVERLAP_SECONDS
+        routes = list(itertools.permutations(self.network.addresses, 2))
+        sample = self.generator.sample
+
+        @contextlib.contextmanager
+        def crash_services(names: list[str]) -> Iterator[None]:
+            self.supervisor.kill_services(*names)
+            yield
+            self.supervisor.start_services(*names)
+
+        def repeat_fault(create_fault: Callable[[], contextlib.AbstractContextManager]) -> None:
+            while time.monotonic() < deadline:
+                with create_fault():
+                    time.sleep(self.generator.uniform(0.2, 6))
+                time.sleep(self.generator.uniform(5, 25))
+
+        faults = [
+            lambda: crash_services(sample(self.replicas, 1)),
+            lambda: crash_services(sample(sites, len(sites) // 5)),
+            lambda: self.pause_processes(sample(self.supervisor.list_processes(*self.replicas), 2)),
+            lambda: self.pause_processes(self.supervisor.list_processes(*sample(sites, len(sites) // 5))),
+            lambda: self.network.drop_packets(sample(routes, 5)),
+        ]
+        with ThreadPoolExecutor(len(faults)) as executor:
+            list(executor.map(repeat_fault, faults))
 
     def wake_idle_federation(self) -> None:
         """Let the cycle end. The idle leader is lost, and a restarted site must then cause a round."""
