@@ -319,7 +319,7 @@ class FaultInjector:
             shutil.rmtree(directory / name)
 
     def overlap_faults(self) -> None:
-        """Crashes, pauses and partitions start and end independently. Only recovery is required afterwards."""
+        """Crashes, pauses and partitions start and end independently. No progress is required meanwhile."""
         sites, deadline = list(self.deployment.regions), time.monotonic() + _OVERLAP_SECONDS
         routes = list(itertools.permutations(self.network.addresses, 2))
         sample = self.generator.sample
