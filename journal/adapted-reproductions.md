@@ -40,3 +40,25 @@ which takes it from .792 to .803. A second enrollment leaves an added task's quo
 A review of the changed tests found one that no longer reached its subject: the test of a migration during the first cycle started no migration cycle.
 With a real migration at version 6, a weak task's skill was -.003 before it, then -.029, -.004 and .003, and .011 at the cycle's end (one seed).
 Release 0.4.3 had .017 before it, and at least .015 afterwards. The test now migrates, but checks only the cycle's end, and docs/validation.md lists the drop as a limit.
+
+## After idling and the worker processes
+
+Seven cases had failed, timed out or not finished at 19083266. Each ran once more, with a timeout of 1,200 s. The corrupt database that spreads and the frozen rare head hold unchanged, after 261 and 766 s.
+None of the others shows its bug.
+
+| Case | Why it no longer fits | Adapted copy | Test that covers the bug |
+|---|---|---|---|
+| A replica is ready before it has verified its old blobs | It waits for 330 versions, and the federation idles | Holds with a `last_version` | `coordinator/test_rejoin_repair.py`, `test_a_ready_replica_has_repaired_every_retained_blob` |
+| A returning site stays late | It waits for 32 versions, and the federation idles | Holds with a `last_version` | `cluster/test_slow_sites.py`, `test_rounds_wait_for_a_slower_site_again_after_one_absence` |
+| `exclude-absent` times out with 2,000 sites | It imports `create_unlogged_egress` | Holds with `UnloggedEgress` | `coordinator/test_limits.py`, `test_exclude_absent_covers_more_sites_than_one_transaction_holds` |
+| A correct site is suspended among sites with a budget | As above | Holds without the line | As above |
+| More than 4,096 sites are invited | As above | None | As above |
+
+### Two changed tests
+
+`test_smaller_batches_alone_change_only_the_delta` required a correlation of .5 between one round's deltas with full and with smaller batches. Since rows are drawn by subject, that is .40 to .47, and two
+full rounds have only .54. It now requires .65 between the means of four rounds, and has .735. So it is **weaker on a single delta**, and stricter on the length, which it did not check: the
+projection must be within 25% of 1, and is 1.04. Batches of 8 rows fail both checks, with .31 and .49. Four runs gave the same values.
+
+`test_a_cycle_ends_and_a_request_starts_one_more` came to accept heads without evidence, and so no longer required each head to have converged. Its second change requires that of the manifest again, and
+derives each retrained head's state from its parent's. It is as strict as before, except that it passes if all heads but one lack evidence.

@@ -5,7 +5,7 @@ This check, an independent review, used real faults on separate machines. It had
 clients and checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
 cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0,
-and [runs 12 to 16](#release-030) and [17 to 23](#the-final-source-of-030) 0.3.0.
+[runs 12 to 16](#release-030) and [17 to 23](#the-final-source-of-030) 0.3.0, and [the later ones](#release-05) 0.5.
 
 ## Set-up
 
@@ -424,10 +424,76 @@ The old exports' predictions are equal, except by at most 4.8e-7 for 0.1.0, and 
 
 ## Release 0.5
 
-Someone who wrote none of the product wrote `benchmarks/faults/independent`, so that this check is in the repository and takes one command.
+A model that had written none of the product wrote `benchmarks/faults/independent`, so that this check is in the repository and takes one command.
+
+### Method
+
+Every site and replica is a process that runs the `mtfed` command. They are forked from one parent, so that they share the imported libraries. Each site's TLS plaintext is parsed by
+the check's own code, below the site's client and its log. Only the hashes of an installed model and of its heads come from the site. An observer reads the status from
+each replica twice a second, starts a challenger after each cycle, and finally fetches every round, manifest and step from every replica. The judge imports nothing from `mtfed`.
+
+On one machine, each replica and each region has a network namespace, and the router between them drops packets. That needs no nftables, and also cuts the responses in flight.
+Most faults hit while a process is blocked at one of the 22 protocol steps, which are taken in a random order.
+
+| Source | Promise | What the judge requires |
+|---|---|---|
+| Brief, P1 | No committed version is lost | Every version that any client read, listed, installed or claimed is in the final chain. All replicas serve the same rounds, with blobs of the right hash. No optimizer state is reset |
+| Brief, P2 | An update counts at most once, and is listed | Every acknowledged update is in its round's manifest or refusal, and none that got `late` or `conflict`. Each listed one was sent by that site, for that round, on the parent model, with those tasks. Each head lists exactly their sites |
+| Brief, P3 | Whole models, never backwards | All reads of the latest version are linearizable. Each download has its signed hash, and all sites have the same heads in a version. A site's version never falls, also across a restart |
+| Brief, P4 | A head below its quorum is stale and unchanged | Quorums follow from the sites' own registrations. A head below its quorum is stale, and has its parent's hash at the sites. Each version has half of the sites |
+| Brief, P5 | Only deltas and task metadata leave | Every key and string that a site sends is a digest, a site's or task's name, or a term of docs/privacy.md |
+| Guarantees, P6 | Masks, and one release a round | Every segment's bytes are uniform, and all sites get the same three key holders. Each answers once, for the listed set, with nothing below a quorum or minimum |
+| Guarantees | Faults blame no correct site | No refusal but for lost key holders, the encoder's quorum or the class minimum. No suspension, unexpected error code, traceback or exit |
+| Deployment | Regions | Without a region and a replica, no round is refused, and each of the next three versions takes at most 15 s |
+| Operations | Drain | The command succeeds, and versions follow a crash of either or both other replicas |
+| Guarantees | An old or empty disk catches up, or the cluster halts | Versions continue with one such disk. None appears while the only current disk is down, and `mtfed status` then names that replica and the remedy |
+| Architecture | Worker processes | Versions continue while a frontend, a job process, the main process or etcd is paused, and after a worker is killed |
+| Validation | Challengers | While one trains, and after it is discarded, the sites have the heads of the cycle's base version |
+| Architecture | Idling | No version follows the third validation round, and a restarted site causes one although the idle leader has crashed |
+| Operations | A change takes effect once | The count of `retrain` requests is between the acknowledged and the attempted ones |
+
+Not judged: that a version's values follow from its updates, for which the check only requires `mtfed audit` to pass; patient data hidden in numbers or bytes; privacy budgets, tags,
+migrations, revocations, restores and rotations; full, slow and corrupt disks; clock jumps; 5 replicas; `40m` and shaped links.
+
+**The judge can fail.** `judge --forgeries` makes 23 edits to a record, at least one for each kind of promise, and it reported all 23 in run 24's. The episode `majority-rollback` plants a real
+violation, by a fault outside the model: it rolls back all three disks. With 6 sites, the judge reported the three lost versions under P1 and P3, their 17 acknowledgements under P2, and their answers under P6.
 
 ### The question for separate machines
 
 One machine cannot answer two questions. Do P1 to P6 hold at 240 sites when a power loss drops the unsynced writes of replicas with worker processes, of a drained
 cluster and of sites? A killed process leaves the page cache intact. And does a version follow a region's outage within 15 s? On the shared machine, the 240 sites' training
 alone takes longer. The smallest set-up is three machines for the replicas, two for each region's 80 sites, and one for the observer.
+
+### Results
+
+| Run | Commit | Machines | Sites | Faults | Versions | Listed updates | Refused rounds | Violations of P1 to P6 |
+|---|---|---|---|---|---|---|---|---|
+| 24 | 0832280f | 1 | 12 | 24 episodes, each once | 111 | 1,293 | 1 | 0 |
+| 25 | 43d2168f | 10 | 240 | 6 outages; power losses | 317 | 71,910 | 5 | 0 |
+| 26 | 1af721f3 | 1 | 12 | Every site ran twice, with 387 conflicting uploads, while etcd paused and disks rolled back | 64 | 752 | 0 | 0 |
+| 27 | 8d12fcc7 | 1 | 15 | 9 minutes of overlapping crashes, pauses and partitions | 111 | 1,642 | 2 | 0 |
+
+The runs on one machine took 2 local steps, and shared its 32 cores with 60 to 220 other runnable processes. Runs 24 and 25 predate the batches of receipts and the step in a poll's response.
+Every refusal but the two below was `key_holders_lost`, after a fault of two key holders or, in run 27, of random sites.
+
+Run 25 had 10 machines, the default settings and a median round of 2.5 s. Its power losses hit two regions with their replicas, all replicas six times, all 240 sites twice, and single replicas
+four times. Three came while a replica was drained. One replica returned with an old disk while the only current one stayed down for 39 s, and one returned empty.
+
+| Outage of 80 sites and a replica, in run 25 | Partition | Partition | Pause | Kill | Power loss | Power loss |
+|---|---|---|---|---|---|---|
+| Seconds to the next version | 11.7 | 12.5 | 13.3 | 9.2 | 6.6 | 14.4 |
+| Refused rounds | 0 | 0 | 1 | 0 | 0 | 1 |
+
+**The 15 s hold, with little slack.** By the replicas' logs, a silent outage costs 3 s for the leader's timeout and 8 s for the silent sites, and a refusal one more round. These faults came at
+unchosen steps; only the runs on one machine choose them.
+
+**Missed: an outage can refuse a round although regions are declared.** Both outages of the third region took `septic_shock` below its class minimum. Its small sites had trained the
+encoder on it, so the key holders released nothing, as docs/privacy.md promises. The next round committed 2 to 3 s later. A task is pooled if it keeps its minimum without any one *site*.
+Requiring that without any one *region* would prevent the refusal, but keep such a task's small sites out of the encoder in every round, to save one round in an outage. Releasing only the heads
+is no way out, because a segment also has the training head's delta, which depends on the local encoder. Neither was built.
+
+Seen and left:
+
+- After all sites lost power, two rounds in a row were refused with `key_holders_lost`, once. The second named other key holders, whose processes were gone too. It cost 7 s.
+- A halted cluster's `mtfed status` takes 16 to 18 s, because it retries before it prints the replicas' messages.
+- A leader that is cut off logs three warnings a second, and tried to advance its round for at least 7 s after it had resigned.
