@@ -105,6 +105,14 @@ def test_key_holders_are_distinct_running_sites_with_valid_keys_on_the_fastest_l
     assert sites.select_names(now=20) == ""
 
 
+def test_a_large_federation_tells_fast_links_apart_although_an_overload_has_lowered_their_estimates():
+    fast_ids = {"0700", "0701", "0702"}
+    sites = Sites(
+        dict.fromkeys((f"{index:04}" for index in range(2000)), 5000) | dict.fromkeys(fast_ids, 7000)
+    )
+    assert {holder.site_id for holder in sites.select_holders()} == fast_ids
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_no_region_whose_loss_leaves_half_of_the_sites_has_two_key_holders(seed):
     generator = random.Random(seed)

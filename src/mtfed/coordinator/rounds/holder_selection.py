@@ -1,5 +1,6 @@
 """Which sites a masked round names as key holders. Pure; journal/key-holder-regions.md has the reasons."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
@@ -13,6 +14,7 @@ from mtfed.protocol.site_api import Phase
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+_SITES_PER_SCALE = 500
 
 
 def select_key_holders(
@@ -64,7 +66,7 @@ def select_key_holders(
         return (
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
-            -min(round(process.peak_kilobits_per_second) or 1, _FAST_KILOBITS_PER_SECOND).bit_length(),
+            -_classify_rate(process.peak_kilobits_per_second, len(site_keys)),
             sum(
                 task in site_tasks[process.site_id] and task in site_tasks[holder.site_id]
                 for task in rarest_tasks
@@ -84,6 +86,15 @@ def select_key_holders(
             if len(holders) == KEY_HOLDER_COUNT:
                 return holders[0], holders[1], holders[2]
     return None
+
+
+def _classify_rate(kilobits_per_second: float, site_count: int) -> int:
+    """Return the rate's class. A class spans a factor of two, or less in a large federation.
+
+    A key holder downloads 4 kB for each site, and a busy replica brings all sites' estimates close together.
+    """
+    scale = 1 + site_count // _SITES_PER_SCALE
+    return math.floor(scale * math.log2(min(max(kilobits_per_second, 1), scale * _FAST_KILOBITS_PER_SECOND)))
 
 
 def _create_key_holder(federation_id: str, site_key: bytes, process: ProcessRecord) -> KeyHolder | None:
