@@ -238,14 +238,17 @@ class FaultInjector:
             self.expect_progress(f"a {role} process of {replica} was killed at {step}")
 
     def pause_worker(self, role: str) -> None:
-        replicas = self.order_replicas()
-        replica = self.generator.choice(replicas[:2])
-        process = self.select_process(replica, role)
-        with contextlib.ExitStack() as stack:
-            with self.hold_at_step() as (step, _):
-                stack.enter_context(self.pause_processes([process]))
-            role_name = "leader" if replica == replicas[0] else "follower"
-            self.expect_progress(f"a {role} process of the {role_name} {replica} is paused at {step}")
+        """Pause it at the leader, and then at a follower. A site crashes too, which the round must notice."""
+        for index, replica_role in enumerate(("leader", "follower")):
+            replica = self.order_replicas()[index]
+            process = self.select_process(replica, role)
+            with contextlib.ExitStack() as stack:
+                with self.hold_at_step() as (step, _):
+                    stack.enter_context(self.pause_processes([process]))
+                    self.supervisor.kill_services(self.generator.choice(list(self.deployment.regions)))
+                self.expect_progress(f"a {role} process of the {replica_role} {replica} is paused at {step}")
+            if not index:
+                self.recover_federation()
 
     def partition_network(self, mode: str) -> None:
         leader, *followers = self.order_replicas()
