@@ -240,14 +240,20 @@ def test_another_schema_can_bypass_the_cache(directory, read_ids):
     assert load_site(directory, replaces_cache=False).training.row_count and not read_ids
 
 
-def test_a_preview_has_all_labels_and_refuses_a_defect_of_its_sample(directory, read_ids, monkeypatch):
+def test_a_preview_has_every_subjects_classes_and_refuses_a_defect_of_its_sample(
+    directory, read_ids, monkeypatch
+):
     monkeypatch.setattr("mtfed.data.site_cache.INSPECTED_EVENT_COUNT", 20)
     write_shard(directory, 3, [60])
     read_ids.clear()
     preview = load_site(directory, is_preview=True)
     assert read_ids == {0, 3, 6, 9, 12}
     assert reload_site(directory, read_ids) == {60}
-    assert preview.training.get_label_counts() == load_site(directory).training.get_label_counts()
+    actual, expected = (
+        set(zip(part.subject_ids, part.labels["death"], strict=True))
+        for part in (preview.training, load_site(directory).training)
+    )
+    assert actual == expected
     events = list_events(SUBJECTS[::3]) + [(subject, None, "AGE", 20) for subject in SUBJECTS[::3]]
     write_shard(directory, 0, SUBJECTS[::3], events)
     with pytest.raises(DataMismatchError, match="different results without a time"):

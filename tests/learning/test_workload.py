@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
 from mtfed.learning import workload
+from mtfed.learning.schedule import list_remaining_annealings
+from mtfed.learning.state import Cycle
 from mtfed.protocol.settings import Settings
 from mtfed.updates.assignments import create_assignment
 from tests.learning.linear_sites import (
@@ -72,6 +74,11 @@ def test_a_small_task_has_a_lower_weight_in_more_steps(tmp_path, monkeypatch):
 
 def test_tasks_with_ample_events_have_equal_weights_in_more_steps(tmp_path):
     assert plan_first_round(tmp_path, 200, 40_000).task_weights == pytest.approx({"common": 0.5, "rare": 0.5})
+
+
+@pytest.mark.parametrize(("event_count", "round_count"), [(400_000, 29), (600_000, 36), (10**7, 42)])
+def test_a_cycle_grows_with_very_many_events(event_count, round_count):
+    assert len(list_remaining_annealings(Cycle(base_version=0, peak_rate=1), 0, event_count)) == round_count
 
 
 def test_a_shorter_round_lowers_the_steps_without_losing_an_encoder_step(tmp_path, monkeypatch):

@@ -20,7 +20,7 @@ def count_threads() -> int:
 
 def map_ahead(function: Callable[[T], _Result], items: Sequence[T]) -> Iterator[_Result]:
     """Like `map`, with the next results of many `items` computed on other threads."""
-    if (thread_count := min(count_threads(), len(items) // 4)) < 2:
+    if len(items) < 8 or (thread_count := min(count_threads(), len(items) // 4)) < 2:
         yield from map(function, items)
         return
     with ThreadPoolExecutor(thread_count) as executor:

@@ -104,13 +104,14 @@ def build_site_dataset(source: SiteSource, cache_directory: Path | None, *, is_p
 
 
 def _preview_site(source: SiteSource, reader: MedsReader) -> SiteDataset:
-    """Return all rows, but inspect only the events of a sample of the subjects, and store nothing."""
+    """Return a few rows of every subject, inspect only the events of a sample of them, and store nothing."""
     index = FileIndex.read_files(source.directory, reader.event_files)
     selection = index.select_subjects(index.list_first_subjects(INSPECTED_EVENT_COUNT))
     reader, survey = reader.copy(selection), None
     if not source.policy.isolates_subjects:
         rules, survey = complete_rules(reader)
         reader.replace_rules(rules)
+    reader.thins_labels = True
     rows = read_site_rows(reader, source.task_types)
     with EventFiles.create_temporary(reader.temporary_directory) as files:
         event_pass = EventPass(

@@ -31,6 +31,9 @@ MINIMUM_HEAD_RATE = 0.05
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _HALF_RATE_AGE_RANGE = (6, 12.5)
 """A cycle lasts 14 to 29 rounds. The heads need the former to converge and to average their noise."""
+_LONG_CYCLE_EVENT_COUNT = 400_000
+_MAXIMUM_LENGTH_FACTOR = 1.44
+"""With more events, a cycle grows with their root by up to this factor. See journal/workload.md."""
 _LONGEST_CYCLE = 64
 _DECAY_GAIN = 13
 """At the full rate and a data factor of 1, a round's decay is this multiple of `weight_decay`."""
@@ -187,4 +190,5 @@ def _compute_annealing(age: int, event_count: float) -> float:
     """Return the fraction of the peak rate that remains `age` rounds into a cycle."""
     half_rate_age = HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5)
     half_rate_age = min(max(half_rate_age, _HALF_RATE_AGE_RANGE[0]), _HALF_RATE_AGE_RANGE[1])
+    half_rate_age *= min(max(math.sqrt(event_count / _LONG_CYCLE_EVENT_COUNT), 1), _MAXIMUM_LENGTH_FACTOR)
     return 1 / (1 + (age / half_rate_age) ** 4)

@@ -107,9 +107,12 @@ def _index_file(file: ParquetReader, key: int, read_rows: RowReader) -> pl.DataF
     tables = [_SCHEMA.to_frame()]
     for batch in read_rows(file):
         with translate_errors(file.path):
-            hashes = _hash_rows(batch) if batch.width > 1 else pl.lit(0, pl.UInt64)
-            entries = batch.select("subject_id", content_hash=hashes).drop_nulls().group_by("subject_id")
-            table = entries.agg(pl.sum("content_hash"), event_count=pl.len())
+            if batch.width > 1:
+                rows = batch.select("subject_id", content_hash=_hash_rows(batch), event_count=1)
+            else:
+                runs = batch["subject_id"].rle().struct.unnest()
+                rows = runs.select(subject_id="value", content_hash=0, event_count="len")
+            table = rows.drop_nulls().group_by("subject_id").sum()
         tables.append(table.with_columns(file_key=pl.lit(key, pl.UInt64)).select(*_SCHEMA).cast(_SCHEMA))
     return pl.concat(tables)
 

@@ -68,6 +68,8 @@ class MedsReader:
         self.directory, self.policy = directory, policy
         self._rules, self.temporary_directory = rules, temporary_directory
         self.warnings: list[str] = []
+        self.thins_labels = False
+        """Whether only the last of a subject's consecutive equal labels is read, which keeps its classes."""
         self.skipped_ids = pl.Series("subject_id", dtype=pl.Int64)
         """The subjects of the rows that `remove_placeholder_rows` has removed."""
         self._zone_check = TimeZoneCheck()
@@ -190,6 +192,9 @@ class MedsReader:
 
         def read_rows(file: ParquetReader) -> pl.DataFrame:
             rows = self.read_label_file(file)
+            if self.thins_labels:
+                columns = pl.exclude("prediction_time")
+                rows = rows.filter(pl.any_horizontal(columns.ne_missing(columns.shift(-1))))
             if selection and selection.is_partial:
                 return rows.filter(
                     pl.col("subject_id").is_in(selection.subject_ids_by_path[file.path].implode())

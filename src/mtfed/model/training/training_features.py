@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.sparse_rows import SparseRows, gather_rows
 from mtfed.data.features.subject_index import merge_indexes
+from mtfed.data.pipeline import map_ahead
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 
@@ -94,14 +95,21 @@ def _survey_subjects(dataset: Dataset) -> tuple[dict[str, NDArray[np.intp]], flo
     rows = merge_indexes(last_rows.values())
     is_last_row = np.array([np.isin(rows, task_rows) for task_rows in last_rows.values()])
     counts, squares = np.zeros((len(last_rows), dataset.features.shape[1]), np.intp), np.zeros(len(rows))
-    for start in range(0, len(rows), _BLOCK_ROW_COUNT):
+
+    def survey_block(start: int) -> NDArray[np.intp]:
         block = slice(start, start + _BLOCK_ROW_COUNT)
         features = gather_rows(dataset.features, rows[block])
         entry_squares = np.einsum("ij,ij->i", features.channels, features.channels)
         squares[block] = np.bincount(features.row_indexes, entry_squares, len(features))
-        for task_counts, is_counted in zip(counts, is_last_row[:, block], strict=True):
-            codes = features.codes[is_counted.repeat(np.diff(features.offsets))]
-            task_counts += np.bincount(codes, minlength=len(task_counts))
+        codes = (
+            features.codes[is_counted.repeat(np.diff(features.offsets))]
+            for is_counted in is_last_row[:, block]
+        )
+        return np.array([np.bincount(task_codes, minlength=counts.shape[1]) for task_codes in codes])
+
+    starts = range(0, len(rows), _BLOCK_ROW_COUNT)
+    for block_counts in map_ahead(survey_block, starts):
+        counts += block_counts
     task_squares = (squares[is_counted & (squares > 0)] for is_counted in is_last_row)
     quantiles = [np.quantile(values, _NORM_QUANTILE) for values in task_squares if len(values)]
     norm_limit = _NORM_FACTOR * math.sqrt(max(quantiles, default=math.inf))
