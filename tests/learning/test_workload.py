@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
 from mtfed.learning import workload
+from mtfed.learning.directive import get_directive
 from mtfed.learning.schedule import list_remaining_annealings
-from mtfed.learning.state import Cycle
 from mtfed.protocol.settings import Settings
 from mtfed.updates.assignments import create_assignment
 from tests.learning.linear_sites import (
@@ -77,8 +77,9 @@ def test_tasks_with_ample_events_have_equal_weights_in_more_steps(tmp_path):
 
 
 @pytest.mark.parametrize(("event_count", "round_count"), [(400_000, 29), (600_000, 36), (10**7, 42)])
-def test_a_cycle_grows_with_very_many_events(event_count, round_count):
-    assert len(list_remaining_annealings(Cycle(base_version=0, peak_rate=1), 0, event_count)) == round_count
+def test_a_cycle_grows_with_very_many_events(tmp_path, event_count, round_count):
+    cycle = get_directive(plan_first_round(tmp_path, 2, 1000)).cycle
+    assert len(list_remaining_annealings(cycle, 0, event_count)) == round_count
 
 
 def test_a_shorter_round_lowers_the_steps_without_losing_an_encoder_step(tmp_path, monkeypatch):
