@@ -11,6 +11,7 @@ from mtfed.data.features.subject_index import SubjectIndex
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.training import training_features, validation
+from mtfed.tasks import comparison
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -63,6 +64,19 @@ def test_the_sites_of_a_task_share_the_subjects_of_its_report(
     assert first["level"]["validation"]["subject_count"] == expected_count
     assert first["days"]["validation"]["subject_count"] == 60
     assert first["level"]["validation"] == second["level"]["validation"]
+
+
+def test_a_comparison_has_only_the_subjects_of_the_report(tmp_path, monkeypatch):
+    monkeypatch.setattr(validation, "_select_subject_limit", lambda *_: 200)
+    definition, model = define_federation(tmp_path)
+    dataset = SiteDataset(training=create_dataset(100), validation=create_dataset(1000, seed=1))
+    terms = train_round(
+        create_trainer(definition, dataset, minimum_subject_count=0),
+        model,
+        comparison_bounds={"level": 1.0},
+        extra_fields={"level": {comparison.FIELD_NAME: len(comparison.TERM_WEIGHTS)}},
+    ).tasks["level"]
+    assert terms[comparison.FIELD_NAME][-1] == pytest.approx(200 * comparison.TERM_WEIGHTS[-1])
 
 
 def test_a_code_that_the_sample_of_a_large_task_lacks_is_not_trained(tmp_path, monkeypatch):

@@ -16,6 +16,7 @@ from mtfed.model.training.subject_rows import (
     iterate_blocks,
 )
 from mtfed.model.training.subject_sums import SubjectSum
+from mtfed.model.training.validation import sample_validation_subjects
 from mtfed.tasks.comparison import FIELD_NAME, TERM_BOUND, TERM_WEIGHTS
 from mtfed.tasks.statistics import Doubles
 
@@ -30,7 +31,8 @@ def compute_comparison_sums(context: RoundContext) -> Iterator[SubjectSum]:
         return
     if not context.reports_metrics:
         dataset = dataset.select_rows(slice(0))
-    rows = draw_subject_rows(dataset, directive, context.key)
+    subjects = sample_validation_subjects(context, dataset, directive.loss_weights)
+    rows = draw_subject_rows(dataset, directive, context.key, subjects=subjects)
     incumbent_errors, challenger_errors = (
         _compute_squared_errors(context, model, rows)
         for model in (context.inputs.served, context.inputs.base)

@@ -29,6 +29,7 @@ from mtfed.model.training.subject_rows import (
 )
 from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
 from mtfed.model.training.targets import correct_selection_bias, scale_labels
+from mtfed.model.training.validation import sample_validation_subjects
 
 _PATH_BLOCK_SUBJECT_COUNT = 1024
 
@@ -81,7 +82,7 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
     rows, factors = _draw_rows(context, site.training, states, SUBJECT_ROW_COUNT)
     parts = [_score_rows(context, site.training, rows, is_held_out=context.has_budget)]
     if not context.has_budget:
-        rows = _draw_rows(context, site.validation, states, SUBJECT_ROW_COUNT, draws_all=True)[0]
+        rows = _draw_rows(context, site.validation, states, SUBJECT_ROW_COUNT, is_validation=True)[0]
         parts.append(_score_rows(context, site.validation, rows, is_held_out=True))
     for name, state in states.items():
         loss, scored = create_task_loss(directive.tasks[name]), parts[0][name]
@@ -95,7 +96,7 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
         if context.has_budget:
             terms = [share_bound(terms[0])]
         for field, bound in BOUNDS.items():
-            # Every validation subject is drawn, and only they have terms in their own field.
+            # A validation subject stands for itself, and only they have terms in their own field.
             factor = 1.0 if field == "validation_gradient" else factors[name]
             values = np.concatenate([terms[0][field], *(part[field] / factor for part in terms[1:])])
             yield SubjectSum(
@@ -111,14 +112,21 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
 
 
 def _draw_rows(
-    context: RoundContext, dataset: Dataset, names: Collection[str], limit: int, *, draws_all: bool = False
+    context: RoundContext,
+    dataset: Dataset,
+    names: Collection[str],
+    limit: int,
+    *,
+    is_validation: bool = False,
 ) -> tuple[SubjectRows, dict[str, float]]:
     """Return rows of the tasks `names`, and how many subjects each task's drawn ones stand for."""
     factors = dict.fromkeys(names, 1.0)
-    if not (draws_all or context.has_budget):
+    if not (is_validation or context.has_budget):
         factors = {name: context.sampler.compute_expansion_factor(name) for name in names}
     subjects = {name: np.arange(len(dataset.subject_index)) for name in names if name in dataset.labels}
-    if max(factors.values()) > 1:
+    if is_validation:
+        subjects = sample_validation_subjects(context, dataset, names)
+    elif max(factors.values()) > 1:
         generator = np.random.default_rng(int.from_bytes(derive_key(context.key, "subjects")))
         draws = generator.random(len(dataset.subject_index))
         subjects = {name: np.flatnonzero(draws * factors[name] < 1) for name in subjects}

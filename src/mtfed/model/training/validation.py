@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -88,6 +88,23 @@ def add_validation_statistics(context: RoundContext) -> None:
                 derive_key(context.key, "validation", name), terms["validation"].tobytes(), encode(site_count)
             )
             add_shared_noise(terms, directive.tasks[name], key=noise_key, site_count=site_count)
+
+
+def sample_validation_subjects(
+    context: RoundContext, dataset: Dataset, tasks: Iterable[str]
+) -> dict[str, Rows]:
+    """Return the subject indexes of each task's report in `dataset`. A privacy budget's sums have all."""
+    index = dataset.subject_index
+    return {
+        task: np.sort(
+            index.sample_subjects(
+                dataset.labels[task],
+                len(index) if context.has_budget else _select_subject_limit(context, task),
+            )
+        )
+        for task in tasks
+        if task in dataset.labels
+    }
 
 
 def _select_subject_limit(context: RoundContext, task: str) -> int:
