@@ -31,8 +31,8 @@ def compute_comparison_sums(context: RoundContext) -> Iterator[SubjectSum]:
         return
     if not context.reports_metrics:
         dataset = dataset.select_rows(slice(0))
-    subjects = sample_validation_subjects(context, dataset, directive.loss_weights)
-    rows = draw_subject_rows(dataset, directive, context.key, subjects=subjects)
+    sample = sample_validation_subjects(context, dataset, directive.loss_weights)
+    rows = draw_subject_rows(dataset, directive, context.key, subjects=sample)
     incumbent_errors, challenger_errors = (
         _compute_squared_errors(context, model, rows)
         for model in (context.inputs.served, context.inputs.base)
