@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -119,8 +120,12 @@ async def test_a_backlog_of_uploads_delays_neither_short_requests_nor_other_task
     assert sum(admitted[:220]) <= 120 and admission.get_longest_wait_seconds() == 0
 
 
-@pytest.mark.parametrize("index", [0, 1, -1], ids=["main", "frontend", "job"])
-async def test_the_loss_of_one_process_ends_the_whole_replica(start_cluster, index):
+@pytest.mark.parametrize(
+    ("index", "signal_number"),
+    [(0, signal.SIGKILL), *itertools.product([1, -1], [signal.SIGKILL, signal.SIGSTOP])],
+    ids=["main", "frontend", "stopped-frontend", "job", "stopped-job"],
+)
+async def test_the_loss_of_one_process_ends_the_whole_replica(start_cluster, index, signal_number):
     cluster = await start_cluster()
     replica = cluster.replicas["replica-1"]
     await replica.kill()
@@ -136,14 +141,15 @@ async def test_the_loss_of_one_process_ends_the_whole_replica(start_cluster, ind
     try:
         await wait_for_status(cluster.admin_directory, are_replicas_ready)
         members = [psutil.Process(process.pid), *psutil.Process(process.pid).children()]
-        os.kill(members[index].pid, signal.SIGKILL)
+        os.kill(members[index].pid, signal_number)
         _, output = await process.communicate()
         await wait_until(lambda: not any(map(is_alive, members)))
     finally:
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
-    assert process.returncode != 0 and (b"a worker process has exited" in output) == (index != 0)
+    cause = b"has exited" if signal_number == signal.SIGKILL else b"has not answered"
+    assert process.returncode != 0 and (b"a worker process " + cause in output) == (index != 0)
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])

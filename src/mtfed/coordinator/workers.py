@@ -20,6 +20,9 @@ from mtfed.runtime.concurrency import cancel_tasks
 
 _MAXIMUM_PROCESS_COUNT = 4
 """Of each kind. The main process cannot keep more of them busy."""
+_PING_INTERVAL_SECONDS = 2.0
+_PING_COUNT_LIMIT = 6
+"""Pings are counted in place of seconds, so that a pause of the whole replica loses no worker."""
 
 
 @dataclass(frozen=True)
@@ -52,7 +55,7 @@ def fork_workers(
 async def attach_workers(
     paths: ReplicaPaths, listeners: Sequence[socket.socket], sockets: WorkerSockets | None
 ) -> AsyncIterator[Workers]:
-    """End the block with an error if a worker exits. Without `sockets`, the workers run in this process."""
+    """End the block with an error if a worker is lost. Without `sockets`, the workers run in this process."""
     workers = Workers(Frontends(listeners), JobPool())
     async with asyncio.TaskGroup() as group:
         tasks = []
@@ -64,7 +67,7 @@ async def attach_workers(
             *await workers.frontends.attach_processes(sockets.frontends),
             *await workers.jobs.attach_processes(sockets.jobs),
         ]
-        tasks += [group.create_task(_fail_when_closed(channel)) for channel in channels]
+        tasks += [group.create_task(_fail_when_lost(channel)) for channel in channels]
         try:
             yield workers
         finally:
@@ -73,7 +76,13 @@ async def attach_workers(
             await cancel_tasks(tasks)
 
 
-async def _fail_when_closed(channel: Channel) -> NoReturn:
+async def _fail_when_lost(channel: Channel) -> NoReturn:
     """A process that has threads cannot fork a replacement, so its service manager must restart it."""
-    await channel.is_closed.wait()
-    raise MtfedError("a worker process has exited; the system log says whether it ran out of memory")
+    while channel.unanswered_ping_count < _PING_COUNT_LIMIT:
+        channel.send_ping()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(channel.is_closed.wait(), _PING_INTERVAL_SECONDS)
+            raise MtfedError("a worker process has exited; the system log says whether it ran out of memory")
+    raise MtfedError(
+        f"a worker process has not answered for {_PING_COUNT_LIMIT * _PING_INTERVAL_SECONDS:g} s"
+    )

@@ -61,6 +61,7 @@ async def run_frontend(
     async with create_forwarding_session() as session:
         frontend = _Frontend(paths, listeners, session)
         frontend.channel = await Channel.open(connection, frontend.receive_frame)
+        frontend.channel.echoes_pings = True
         try:
             await frontend.channel.is_closed.wait()
         finally:

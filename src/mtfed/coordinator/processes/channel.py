@@ -7,6 +7,9 @@ from typing import BinaryIO, Self, cast
 
 from mtfed.protocol.base import Buffer
 
+PING_FRAME = b"\0"
+"""A child process sends it back."""
+
 _PREFIX_SIZE = 8
 _MAXIMUM_COPIED_SIZE = 32 * 1024
 """A view of a shorter frame, such as a poll that is held for long, would keep the other frames in memory."""
@@ -24,6 +27,9 @@ class Channel(asyncio.Protocol):
         """What `_chunks` lack of a frame, or of its prefix."""
         self._unsent: list[Buffer] = []
         self.is_closed = asyncio.Event()
+        self.echoes_pings = False
+        self.unanswered_ping_count = 0
+        """Any data counts as an answer."""
 
     @classmethod
     async def open(cls, connection: socket.socket, on_frame: Callable[[Buffer], None]) -> Self:
@@ -39,6 +45,10 @@ class Channel(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self._flush_frames)
         self._unsent += (sum(map(len, parts)).to_bytes(_PREFIX_SIZE), *parts)
 
+    def send_ping(self) -> None:
+        self.unanswered_ping_count += 1
+        self.send_frame(PING_FRAME)
+
     def _flush_frames(self) -> None:
         parts, self._unsent = self._unsent, []
         if not self._transport.is_closing():
@@ -51,6 +61,7 @@ class Channel(asyncio.Protocol):
         self.is_closed.set()
 
     def data_received(self, data: bytes) -> None:
+        self.unanswered_ping_count = 0
         self._chunks.append(data)
         self._missing_size -= len(data)
         if self._missing_size > 0:
@@ -58,7 +69,10 @@ class Channel(asyncio.Protocol):
         view = memoryview(b"".join(self._chunks))
         while (end := _PREFIX_SIZE + int.from_bytes(view[:_PREFIX_SIZE])) <= len(view):
             frame, view = view[_PREFIX_SIZE:end], view[end:]
-            self._on_frame(frame if len(frame) > _MAXIMUM_COPIED_SIZE else bytes(frame))
+            if frame != PING_FRAME:
+                self._on_frame(frame if len(frame) > _MAXIMUM_COPIED_SIZE else bytes(frame))
+            elif self.echoes_pings:
+                self.send_frame(PING_FRAME)
         self._chunks = [view] if view else []
         self._missing_size = (end if len(view) >= _PREFIX_SIZE else _PREFIX_SIZE) - len(view)
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, cast
 
-from mtfed.coordinator.processes.channel import Channel, read_frame, write_frame
+from mtfed.coordinator.processes.channel import PING_FRAME, Channel, read_frame, write_frame
 from mtfed.protocol.base import Buffer, T
 
 _THREAD_COUNT = 8
@@ -99,7 +99,10 @@ def serve_jobs(connection: socket.socket) -> None:
     context: object = None
     with connection.makefile("rb") as file:
         while frame := read_frame(file):
-            if frame.startswith(_CONTEXT_ID):
+            if frame == PING_FRAME:
+                with lock:
+                    write_frame(connection, frame)
+            elif frame.startswith(_CONTEXT_ID):
                 context = pickle.loads(frame[_ID_SIZE:])
             else:
                 executor.submit(run_job, frame, context)
