@@ -99,6 +99,7 @@ class SiteClient(Failover):
         self._hedger = RequestHedger()
         self._is_idle: asyncio.Event | None = None
         self._expected_round_time = self._start_time = self._release_time = time.monotonic()
+        self._recovered_url: str | None = None
         self._assignment_times = deque[float](maxlen=3)
         self.attached_artifacts: dict[Digest, bytes] = {}
         """Those of the last poll that had any, by their actual hash."""
@@ -154,9 +155,9 @@ class SiteClient(Failover):
         """Send `request`, and follow any rotation of the credentials that the response announces.
 
         `check_permission` is called before each attempt, and ends the call by raising. `retried_request`
-        replaces `request` after the first attempt.
+        replaces `request` after two attempts, of which the first may only have met a replica's exit.
         """
-        first_requests = iter([request])
+        first_requests = iter([request, request])
 
         async def send_request(url: str) -> ResponseT:
             return await self.call_url(
@@ -191,6 +192,9 @@ class SiteClient(Failover):
         A silent replica is noticed only after the wait, which therefore ends soon after the next round is
         due. It grows while no round comes, which bounds the load of idle sites.
         """
+        if self._recovered_url == self.urls[0]:
+            self.url = self.urls[0]
+        self._recovered_url = None
         if (key_offer := self.create_key_offer()) and self.link.kilobits_per_second is None:
             await self._measure_uplink()
         seconds_to_round = self._expected_round_time - time.monotonic()
@@ -334,7 +338,7 @@ class SiteClient(Failover):
         )
 
     async def fail_back_periodically(self) -> NoReturn:
-        """Return to the preferred replica once it serves again, without delaying any other request."""
+        """Return to the preferred replica at the next poll after it serves again. An upload would restart."""
         while True:
             await asyncio.sleep(random.uniform(0.5, 1.5) * _FAILBACK_SECONDS)
             preferred_url = self.urls[0]
@@ -346,7 +350,7 @@ class SiteClient(Failover):
                         site_api.PASSIVE_POLL,
                         timeout_seconds=_BASE_TIMEOUT_SECONDS,
                     )
-                    self.url = self.urls[0]
+                    self._recovered_url = preferred_url
 
     async def probe_replica(self, url: str, timeout_seconds: float) -> None:
         """Raise `UnavailableError` unless the replica at `url` answers. A refusal is an answer too."""
