@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from mtfed.codec.residues import decode_lanes, encode_lanes
+from mtfed.learning.linear_path import GRADIENT_FIELD
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.updates.segments import UpdateCodec
@@ -31,3 +33,23 @@ def test_values_of_another_size_are_refused():
     codec = create_codec()
     with pytest.raises(FormatError, match="task rare has 3 values, expected"):
         codec.encode_segment(codec.get_segment("rare"), np.zeros(3), np.random.default_rng(0))
+
+
+@pytest.mark.parametrize("length", [3, 4, 5, 4875])
+def test_a_path_gradient_takes_a_third_of_the_bytes_and_adds_up_to_its_range(length):
+    base, generator, path_range = create_codec(), np.random.default_rng(0), 50_000.0
+    fields = {"rare": {"path_moment": 1, GRADIENT_FIELD: length, "votes": 2}}
+    codec = UpdateCodec(base.layout, base.code, fields, path_ranges={"rare": path_range})
+    spec = codec.get_segment("rare")
+    assert spec.size - base.get_segment("rare").size <= 8 * (length / 3 + 5)
+    site_values = generator.normal(0, 10, (20, spec.value_count))
+    site_values[:, -5:-2] = np.array([0.999, -0.999, 0]) * path_range / 20
+    segments = [codec.encode_segment(spec, values, generator) for values in site_values]
+    errors = codec.decode_sum(spec, np.sum(segments, axis=0, dtype=spec.dtype)) - site_values.sum(axis=0)
+    assert np.abs(errors[-2 - length : -2]).max() < 20 * path_range / 2**20 and errors[-3] == 0
+    assert np.abs(np.delete(errors, range(-2 - length, -2))).max() < 1e-5
+
+
+def test_a_lane_that_overflows_changes_its_neighbor_by_at_most_one_unit():
+    residues = encode_lanes(np.array([0.75, 0.25, -0.125]), np.random.default_rng(0))
+    assert decode_lanes(residues + residues, 3) == pytest.approx([-0.5, 0.5, -0.25], abs=2**-20)

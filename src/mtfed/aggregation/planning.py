@@ -46,7 +46,7 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import compute_pace_gain, plan_code, select_downlink_bits
-from mtfed.updates.ranges import bound_range
+from mtfed.updates.ranges import bound_range, compute_path_ranges
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.target_time import compute_target_seconds
 
@@ -206,6 +206,7 @@ def plan_round(
         directive=encode(directive),
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
+        path_ranges=compute_path_ranges(directive, label_counts),
         target_seconds=compute_target_seconds(definition.layout, code, member_count=len(capped_counts))
         + compute_added_seconds(
             definition.layout, settings.training, directive.state.step_factor if code else 1
@@ -257,6 +258,7 @@ def _plan_masking(
             segment.name: SegmentTerms(
                 bits=segment.bits,  # type: ignore[arg-type]
                 length=segment.length,
+                packed_length=segment.packed_length,
                 quorum=quorums.encoder if segment.name == ENCODER_SEGMENT else quorums.heads[segment.name],
             )
             for segment in UpdateCodec.from_plan(definition.layout, plan).list_segments(plan.settings.tasks)

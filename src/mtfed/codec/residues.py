@@ -23,6 +23,9 @@ FIXED_POINT_TYPE = np.dtype("<u8")
 FIXED_POINT_SCALE = 2.0**20
 CHECKSUM_LENGTH = 32
 """A change of only the top bits escapes each of these sums with a probability of one half."""
+LANE_COUNT = 3
+_LANE_BITS = 21
+_LANE_RADIUS = 1 << (_LANE_BITS - 1)
 _CHECKSUM_ROW_LENGTHS = (4093, 4091)
 """Two primes, so that two changes share both of their columns only at a distance of 16.7 million."""
 
@@ -134,6 +137,26 @@ def encode_fixed_point(values: NDArray[np.float64]) -> Residues:
 def decode_fixed_point(residues: Residues) -> NDArray[np.float64]:
     values: NDArray[np.float64] = residues.view("<i8") / FIXED_POINT_SCALE
     return values
+
+
+def encode_lanes(values: NDArray[np.float64], generator: np.random.Generator) -> Residues:
+    """Round `values`, whose sum over the sites is between -1 and 1, without bias. Three share one residue.
+
+    A lane that overflows wraps around, and changes the next by one unit.
+    """
+    padded = np.pad(values.clip(-1, 1), (0, -len(values) % LANE_COUNT))
+    lanes = np.floor(padded * _LANE_RADIUS + generator.random(len(padded))).astype("<i8")
+    return np.asarray(lanes.reshape(-1, LANE_COUNT) @ (1 << _get_lane_shifts())).view(FIXED_POINT_TYPE)
+
+
+def decode_lanes(residues: Residues, value_count: int) -> NDArray[np.float64]:
+    shifts = _get_lane_shifts().astype(np.uint64)
+    lanes = (residues + (_LANE_RADIUS << shifts).sum())[:, None] >> shifts
+    return np.asarray((lanes.ravel()[:value_count] % (2 * _LANE_RADIUS)) / _LANE_RADIUS - 1)
+
+
+def _get_lane_shifts() -> NDArray[np.int64]:
+    return _LANE_BITS * np.arange(LANE_COUNT, dtype=np.int64)
 
 
 def append_checksum(residues: Residues) -> Residues:

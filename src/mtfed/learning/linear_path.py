@@ -29,6 +29,7 @@ FOLD_ROWS = slice(1, 1 + FOLD_COUNT)
 CENTER_ROW, DIRECTION_ROW = FOLD_ROWS.stop, FOLD_ROWS.stop + 1
 """The mean input, and the unit vector along the last gradient."""
 NORM_ROUND, CENTER_ROUND, DIRECTION_ROUND = range(3)
+GRADIENT_FIELD = "path_gradient"
 CENTER_BOUND = 1.3
 """Of a subject's inputs in the `CENTER_ROUND`, relative to their RMS norm."""
 
@@ -68,7 +69,7 @@ def list_path_fields(state: PathState, code_count: int) -> dict[str, int]:
         return {"path_moment": 1}
     if state.round_count == CENTER_ROUND:
         return {"path_center": input_size}
-    return {"path_moment": 1, "path_gradient": FOLD_COUNT * (input_size + 1)}
+    return {"path_moment": 1, GRADIENT_FIELD: FOLD_COUNT * (input_size + 1)}
 
 
 def get_gradient_bound(state: PathState) -> float:
@@ -124,7 +125,7 @@ def advance_path(
         penalty = squared_error / 2 if task_type.is_continuous else 1.0
         curvature = get_row_gain(head) * subject_count * state.curvature * (1 - 1 / FOLD_COUNT)
         variance = max(float(sums["path_moment"][0]) / subject_count, 0) * get_moment_unit(code_count)
-        state = _take_step(state, rows, sums["path_gradient"], curvature, variance, min(penalty, 1.0))
+        state = _take_step(state, rows, sums[GRADIENT_FIELD], curvature, variance, min(penalty, 1.0))
     return replace(state, round_count=state.round_count + 1), rows.clip(
         -_MAXIMUM_VALUE, _MAXIMUM_VALUE
     ).astype(np.float32)

@@ -111,9 +111,9 @@ def create_mask(
     first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
     proof, bounds = create_proof(
         name,
-        residues,
+        residues[segment.packed_length :],
         bound_exponent,
-        streams=(first, second, third),
+        streams=[stream[segment.packed_length :] for stream in (first, second, third)],
         pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in seeds],
     )
     return SegmentMask(first + second + third, proof, bounds)

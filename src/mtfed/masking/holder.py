@@ -79,7 +79,7 @@ class HeldRound:
             claim,
             bound,
             holder_index=self._index,
-            streams=[stream[: segment.length] for stream in streams],
+            streams=[stream[segment.packed_length : segment.length] for stream in streams],
             pad_streams=[
                 generator.generate_stream(*get_pad_terms(name, segment)) for generator in generators
             ],

@@ -77,6 +77,8 @@ class SegmentTerms(Struct, frozen=True, kw_only=True):
     bits: Literal[8, 9, 10, 11, 16, 64]
     length: Annotated[int, Meta(ge=8, le=2**31)]
     quorum: PositiveCount
+    packed_length: Count = 0
+    """The first residues, which have no range proof, because every value of their lanes is in range."""
 
 
 class MaskingTerms(Struct, frozen=True, kw_only=True):

@@ -84,6 +84,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
     """The step's bits per coefficient."""
+    path_ranges: dict[Name, Positive] = {}
+    """For each task whose linear path has a gradient in this round, a bound on each value of its sum."""
     target_seconds: Positive | None = None
     """See `Assignment`."""
     noise_site_counts: dict[Name, PositiveCount]
@@ -139,6 +141,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     label_counts: dict[Name, PositiveCount]
     """The site's registered counts of those tasks, which set its `aggregation.limits`."""
     directive: TrainingDirective
+    path_ranges: dict[Name, Positive] = {}
     clip_factor: Positive = 3.0
     trains_only_inputs: bool = False
     target_seconds: Positive | None = None

@@ -60,6 +60,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         code=plan.code,
         task_shares={task: member.weight_factor * share for task, share in shares.items()},
         label_counts=member.label_counts | member.uncapped_counts,
+        path_ranges={task: value for task, value in plan.path_ranges.items() if task in shares},
         trains_only_inputs=plan.trains_only_inputs,
         clip_factor=plan.settings.aggregation.clip_factor,
         target_seconds=plan.target_seconds,

@@ -116,10 +116,12 @@ def encode_update(
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
+    specs = UpdateCodec.from_assignment(layout, assignment).list_segments(result.tasks)
     return pack_update(
         assignment,
         segments,
         sizes=measure_residues(layout, assignment, result),
+        packed_lengths={spec.name: spec.packed_length for spec in specs},
         encoder_part=_find_encoder_part(layout, assignment.code, result.coefficients),
         step_scales=result.step_scales,
         site_id=site_id,
@@ -148,6 +150,7 @@ def pack_update(
     segments: Segments,
     *,
     sizes: Mapping[str, float],
+    packed_lengths: Mapping[str, int] = {},
     encoder_part: EncoderPart,
     step_scales: tuple[float, ...],
     site_id: str,
@@ -157,7 +160,8 @@ def pack_update(
 ) -> bytes:
     """Return the update that has `segments`, under masks if the round has them. See `measure_residues`."""
     exponents = {
-        name: _state_bound(assignment, name, residues, sizes[name]) for name, residues in segments.items()
+        name: _state_bound(assignment, name, residues[packed_lengths.get(name, 0) :], sizes[name])
+        for name, residues in segments.items()
     }
     proofs: dict[str, RangeProof] = {}
     envelopes: tuple[bytes, ...] = ()

@@ -5,6 +5,7 @@ send. Each later round has the range that its predecessor measured. See journal/
 """
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,10 +14,13 @@ from mtfed.codec import Vector
 from mtfed.codec.geometry import BLOCK_SIZE
 from mtfed.codec.kernels import sum_squares
 from mtfed.codec.residues import Residues
+from mtfed.learning.directive import Directive
+from mtfed.learning.linear_path import GRADIENT_FIELD, get_gradient_bound
 from mtfed.protocol.definition import Layout
+from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import RoundPlan, UplinkCode
 from mtfed.updates.assignments import create_assignment
-from mtfed.updates.limits import MAXIMUM_DELTA_RMS, RANGE_FACTOR, compute_delta_limit
+from mtfed.updates.limits import MAXIMUM_DELTA_RMS, NOISE_SUBJECT_COUNT, RANGE_FACTOR, compute_delta_limit
 
 _BOUNDED_RMS = 1 / 4
 """Of the largest sum of a bounded round. Like the next, it is relative to half of the modulus."""
@@ -42,6 +46,20 @@ def bound_range(plan: RoundPlan) -> RoundPlan:
         largest_rms *= math.sqrt(2)
     rms = max(largest_rms / _BOUNDED_RMS / RANGE_FACTOR[code.bits], _MINIMUM_RMS)
     return replace(plan, code=replace(code, expected_rms=(rms,) * len(code.expected_rms)))
+
+
+def compute_path_ranges(
+    directive: Directive, label_counts: Mapping[str, Mapping[str, int]]
+) -> dict[str, float]:
+    """Return `RoundPlan.path_ranges`. The bound on a subject's whole gradient also bounds each value."""
+    ranges: dict[str, float] = {}
+    for output, state in directive.path_states.items():
+        if GRADIENT_FIELD in directive.extra_fields.get(task := get_task_name(output), {}):
+            count = sum(
+                counts[task] + NOISE_SUBJECT_COUNT for counts in label_counts.values() if task in counts
+            )
+            ranges[task] = max(ranges.get(task, _MINIMUM_RMS), count * get_gradient_bound(state))
+    return ranges
 
 
 def has_wrapped(residues: Residues) -> bool:

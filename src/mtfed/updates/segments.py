@@ -16,11 +16,14 @@ from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
     FIXED_POINT_SCALE,
     FIXED_POINT_TYPE,
+    LANE_COUNT,
     Residues,
     append_checksum,
     decode_fixed_point,
+    decode_lanes,
     decode_rotated,
     encode_fixed_point,
+    encode_lanes,
     encode_rotated,
     get_packed_size,
     get_residue_type,
@@ -31,6 +34,7 @@ from mtfed.codec.residues import (
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive
+from mtfed.learning.linear_path import GRADIENT_FIELD
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
@@ -55,6 +59,8 @@ class SegmentSpec:
     length: int
     """The residues, with the padding and the checksum. It is even, because a key holder's share consists of
     pairs of residues, and the checksum must cover all of them to show which share is wrong."""
+    packed_length: int = 0
+    """The first residues, which have a linear path's gradient in lanes. They need no range proof."""
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -92,6 +98,7 @@ class UpdateCodec:
     extra_fields: ExtraFields = field(default_factory=dict)
     tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
     """Any other task has one output."""
+    path_ranges: Mapping[str, float] = field(default_factory=dict)
     _specs: dict[str, SegmentSpec] = field(default_factory=dict, init=False, repr=False, compare=False)
     _last_of_plan: ClassVar[tuple[RoundPlan, "UpdateCodec"] | None] = None
 
@@ -100,13 +107,16 @@ class UpdateCodec:
         """A replica calls it for each update, so the last result is kept."""
         last = cls._last_of_plan
         if last is None or last[0] is not plan or last[1].layout != layout:
-            codec = cls(layout, plan.code, get_directive(plan).extra_fields, plan.settings.tasks)
+            codec = cls(
+                layout, plan.code, get_directive(plan).extra_fields, plan.settings.tasks, plan.path_ranges
+            )
             last = cls._last_of_plan = (plan, codec)
         return last[1]
 
     @classmethod
     def from_assignment(cls, layout: Layout, assignment: Assignment) -> "UpdateCodec":
-        return cls(layout, assignment.code, assignment.directive.extra_fields, assignment.directive.tasks)
+        directive = assignment.directive
+        return cls(layout, assignment.code, directive.extra_fields, directive.tasks, assignment.path_ranges)
 
     @property
     def head_size(self) -> int | None:
@@ -134,15 +144,22 @@ class UpdateCodec:
 
     def _create_spec(self, name: str) -> SegmentSpec:
         if name != ENCODER_SEGMENT:
-            count = self.create_statistics(name).nbytes // FIXED_POINT_TYPE.itemsize
-            return SegmentSpec(
-                name, 8 * FIXED_POINT_TYPE.itemsize, count, count + count % 2 + CHECKSUM_LENGTH
-            )
+            is_packed = self._mark_packed_values(name)
+            packed_length = -(-int(is_packed.sum()) // LANE_COUNT)
+            length = packed_length + int((~is_packed).sum())
+            length += length % 2 + CHECKSUM_LENGTH
+            return SegmentSpec(name, 8 * FIXED_POINT_TYPE.itemsize, len(is_packed), length, packed_length)
         if self.code is None:
             return SegmentSpec(name, 8, 0, CHECKSUM_LENGTH)
         count = reduce_layout(self.layout, self.code.subspace).parameter_count
         sent_count = -(-count // 2) if self.code.is_halved else count
         return SegmentSpec(name, self.code.bits, count, get_rotated_length(sent_count) + CHECKSUM_LENGTH)
+
+    def _mark_packed_values(self, task: str) -> NDArray[np.bool_]:
+        statistics = self.create_statistics(task)
+        if task in self.path_ranges and GRADIENT_FIELD in self.extra_fields.get(task, {}):
+            statistics[GRADIENT_FIELD] = 1
+        return np.asarray(flatten_statistics(statistics) != 0)
 
     def compute_ranges(self, step_scales: Iterable[float]) -> Vector:
         """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
@@ -162,18 +179,23 @@ class UpdateCodec:
         """
         _check_values(spec, values)
         if spec.name != ENCODER_SEGMENT:
-            return float(np.ceil(FIXED_POINT_SCALE * np.abs(values)).sum())
+            return float(
+                np.ceil(FIXED_POINT_SCALE * np.abs(values[~self._mark_packed_values(spec.name)])).sum()
+            )
         if self.code is None:
             return 0.0
         rotated = rotate_values(values[self._select_sent(spec)], sign_seed=self.code.subspace.seed)
         return float(np.abs(rotated).max()) * (1 << (8 * spec.dtype.itemsize - 1))
 
     def encode_segment(self, spec: SegmentSpec, values: Values, generator: np.random.Generator) -> Residues:
-        """Return the residues of `values`, with their checksum. `generator` draws the encoder's rounding."""
+        """Return the residues of `values`, with their checksum. `generator` draws the rounding."""
         _check_values(spec, values)
         residues = np.zeros(0, spec.dtype)
         if spec.name != ENCODER_SEGMENT:
-            residues = encode_fixed_point(np.pad(values, (0, len(values) % 2)))
+            is_packed = self._mark_packed_values(spec.name)
+            lanes = encode_lanes(values[is_packed] / self.path_ranges.get(spec.name, 1), generator)
+            residues = np.concatenate([lanes, encode_fixed_point(values[~is_packed])])
+            residues = np.pad(residues, (0, len(residues) % 2))
         elif self.code is not None:
             sent, seed = values[self._select_sent(spec)], self.code.subspace.seed
             residues = encode_rotated(sent, sign_seed=seed, bits=spec.bits, generator=generator)
@@ -185,7 +207,7 @@ class UpdateCodec:
         If the code `is_halved`, the values that were not sent are zero, and the others keep the sum's norm.
         """
         if spec.name != ENCODER_SEGMENT:
-            return decode_fixed_point(total[: spec.value_count])
+            return self._decode_terms(spec, total)
         if self.code is None:
             return np.zeros(0, np.float32)
         values, indexes = np.zeros(spec.value_count, np.float32), self._select_sent(spec)
@@ -193,6 +215,13 @@ class UpdateCodec:
             total[:-CHECKSUM_LENGTH], sign_seed=self.code.subspace.seed, value_count=len(values[indexes])
         )
         return values * np.float32(math.sqrt(2)) if self.code.is_halved else values
+
+    def _decode_terms(self, spec: SegmentSpec, total: Residues) -> Values:
+        terms, is_packed = np.empty(spec.value_count), self._mark_packed_values(spec.name)
+        lanes, others = np.split(total, [spec.packed_length])
+        terms[is_packed] = self.path_ranges.get(spec.name, 1) * decode_lanes(lanes, int(is_packed.sum()))
+        terms[~is_packed] = decode_fixed_point(others[: int((~is_packed).sum())])
+        return terms
 
     def _select_sent(self, spec: SegmentSpec) -> NDArray[np.intp] | slice:
         if self.code is None or not self.code.is_halved:

@@ -63,16 +63,17 @@ class UpdateSum:
                 self.add_update(receipt, decode(read_payload(receipt), Update))
 
     def add_update(self, receipt: Receipt, update: Update) -> dict[str, tuple[Residues, int]]:
-        """Return the residues and the `compute_exponent_limit` of each of the update's segments."""
+        """Return the bounded residues and the `compute_exponent_limit` of each of the update's segments."""
         assignment, segments = create_assignment(self.plan, receipt.site_id, seconds_remaining=0), {}
         for name, residues in parse_segments(self._layout, self.plan, update).items():
             self._segments[name] += residues
             limit = compute_exponent_limit(assignment, name)
-            segments[name] = residues, limit
+            bounded = residues[self._codec.get_segment(name).packed_length :]
+            segments[name] = bounded, limit
             self._exponent_limits[name].append(limit)
             exponent = update.bound_exponents.get(name)
             if exponent is not None and (
-                exponent > limit or not is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+                exponent > limit or not is_within_bound(bounded[:-CHECKSUM_LENGTH], 1 << exponent)
             ):
                 self.out_of_range_sites.add(receipt.site_id)
         self._receipts[receipt.site_id] = receipt
@@ -157,7 +158,9 @@ class UpdateSum:
     def _decode_terms(self, task: str, residues: Residues) -> TaskStatistics:
         self._verify_checksum(task, residues)
         limit = sum(1 << exponent for exponent in self._exponent_limits[task])
-        if not is_within_bound(residues[:-CHECKSUM_LENGTH], limit):
+        if not is_within_bound(
+            residues[self._codec.get_segment(task).packed_length : -CHECKSUM_LENGTH], limit
+        ):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return self._codec.decode_statistics(task, residues)
 
