@@ -35,7 +35,7 @@ MAXIMUM_VERSION_COUNT = 256
 MAXIMUM_ATTACHED_STEP_SIZE = 256 * 1024
 """It takes about 2 s at 1 Mbps. A larger step needs a download that can be resumed."""
 HEARTBEAT_SECONDS = 3.0
-"""A replica holds a heartbeat for this long, and the site then sends the next one."""
+"""A replica holds a heartbeat for this long, or 2 s longer among many sites. The site then sends the next."""
 FIRST_HEARTBEAT_SECONDS = 1.0
 """After a poll. Work that ends sooner needs no heartbeat."""
 ENVELOPE_WAIT_SECONDS = 2.0

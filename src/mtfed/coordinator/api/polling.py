@@ -38,6 +38,8 @@ _OPENING_WAIT_SECONDS = 0.5
 """How long after a commit a poll waits for the next round, so that one response has the step and the plan."""
 _MAXIMUM_WAITING_SITE_COUNT = 500
 """Opening a larger round takes longer than a second poll, so it overlaps the step's download instead."""
+_LONG_HEARTBEAT_SECONDS = HEARTBEAT_SECONDS + 2
+"""For those larger federations, whose rounds are longer. A site's timeout is at least 2 s longer still."""
 
 
 @dataclass
@@ -87,7 +89,8 @@ class Polling:
         self._monitor.record_request(
             site, request.phase, uplink_kilobits_per_second=request.uplink_kilobits_per_second
         )
-        deadline = time.monotonic() + HEARTBEAT_SECONDS
+        is_large = len(self._view.sites) > _MAXIMUM_WAITING_SITE_COUNT
+        deadline = time.monotonic() + (_LONG_HEARTBEAT_SECONDS if is_large else HEARTBEAT_SECONDS)
         self._monitor.record_heartbeat_end(site, deadline)
         has_delivered = self._monitor.table.has_delivered
         while get_closed_round() <= request.closed_round or has_delivered(site.caller, get_closed_round()):
