@@ -38,9 +38,10 @@ One row was as good here, where a diagnosis occurs once. I kept two, because a d
 | | Both, and 4-bit paths | 5 / -32 | 11 / -16 | 14 / 4 | 16 / 6 |
 | `hospital-holdout` 305 | Before | -3 / -64 | 8 / -31 | 12 / -16 | 15 / -7 |
 | | Both, and 4-bit paths | -3 / -57 | 6 / -29 | 10 / -13 | 14 / -7 |
-| | With 21-bit gradients too | PACK |
+| | With 21-bit gradients too | -3 / -60 | 6 / -29 | 11 / -14 | 14 / -5 |
 
-These versions precede the finishing rounds, so they do not show the paths. The real data does: REAL
+These versions precede the finishing rounds, so they do not show the paths. The real data does: with 2-bit steps and 4-bit paths, the mean score of two federations of 12 sites with ICU stays changed by +0.0002 and 0.0000
+(three paired seeds each, of which none differed by more than 0.0006). They were not run with the 21-bit gradients, and say nothing about the two rows.
 
 ## Decisions
 

@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "f85b50d1c311cd26639a7a737adca4831befd03c1dbccbae23b13556c4103b8e"
+GOLDEN_MODEL_HASH = "2c316e457723ee8f3507072a9ec75b853a7c97467b0e5436a38945f520692f5e"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

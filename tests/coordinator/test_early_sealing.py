@@ -201,6 +201,26 @@ def test_uneven_sites_are_in_99_percent_of_their_rounds_and_the_largest_in_all_b
     assert miss_counts.total() <= 0.01 * 20 * 144 and max(miss_counts.values(), default=0) <= 1
 
 
+@pytest.mark.parametrize(
+    ("large_count", "large_seconds"),
+    [(60_000, (19, 23, 26, 29)), (160_000, (18, 25, 25, 29))],
+    ids=["soon after other receipts", "in proportion to their size"],
+)
+def test_the_slowest_large_sites_of_a_long_round_are_not_left_out(large_count, large_seconds):
+    """Rounds with 10 million stays had these times, because no budget bounded a site's validation."""
+    federation = Federation(240)
+    seconds = dict.fromkeys(federation.rates, 8) | dict(
+        zip(("50", "51", "52", "53"), large_seconds, strict=True)
+    )
+    members = {
+        site_id: replace(member, uncapped_counts={"common": 40_000 if seconds[site_id] == 8 else large_count})
+        for site_id, member in federation.plan.members.items()
+    }
+    federation.plan = replace(federation.plan, members=members, target_seconds=7)
+    miss_counts = Counter(site_id for _ in range(4) for site_id in federation.run_round(seconds)[1])
+    assert max(miss_counts.values(), default=0) <= 1
+
+
 def test_a_decision_examines_one_site_while_receipts_arrive():
     federation = start_federation(2000)
     examined_counts, list_processes = [], federation.table.list_processes

@@ -14,6 +14,8 @@ _REFERENCE_FRACTION = 0.8
 _SLOW_FACTOR = 2.0
 _MARGIN_SECONDS = 0.5
 """A site is slow beyond that multiple of the reference site's computation, this margin and its transfers."""
+_SLOW_GAP_FRACTION, _STRAGGLER_GAP_FRACTION = 0.25, 0.1
+"""Of the time until the last receipt: how long after it a slow site, and a straggler, is still awaited."""
 _MINIMUM_COMPUTATION_FRACTION = 1 / 3
 """Of the reference time. The rest is at most taken for transfers, whose time is only an estimate."""
 _TOLERATED_SLOW_ROUND_COUNT = 2
@@ -65,9 +67,17 @@ class RoundPace:
                 seconds - _select_reference(transfers), _MINIMUM_COMPUTATION_FRACTION * seconds
             )
 
-    def is_slow(self, site_id: str, processes: Sequence[ProcessRecord], context: RoundContext) -> bool:
+    def is_slow(
+        self,
+        site_id: str,
+        processes: Sequence[ProcessRecord],
+        context: RoundContext,
+        *,
+        last_receipt_at: float = -math.inf,
+    ) -> bool:
         """A site that was not ready at the opening has only the reference time.
 
+        Any other is not slow soon after `last_receipt_at`, because it then delays the round by little.
         No site is slow in an evaluation, for which it reads its events again, however long their history.
         """
         if self._reference_seconds == math.inf or context.may_hide_sites or self._plan.evaluation:
@@ -76,6 +86,7 @@ class RoundPace:
         if any(item.ready_at <= context.round_opened_at and is_running(item, context) for item in processes):
             transfer_seconds = max(map(self.get_transfer_seconds, processes))
             seconds = max(seconds, _SLOW_FACTOR * self._estimate_computation(site_id) + transfer_seconds)
+            seconds = max(seconds, (1 + _SLOW_GAP_FRACTION) * (last_receipt_at - context.round_opened_at))
         return context.now - max(context.round_opened_at, context.disturbed_at) >= seconds + _MARGIN_SECONDS
 
     def is_always_slow(self, site_id: str) -> bool:
@@ -86,7 +97,10 @@ class RoundPace:
         if self._plan.target_seconds is None or self._plan.evaluation or context.may_hide_sites:
             return 0
         target_time = context.round_opened_at + self._plan.target_seconds
-        if context.now < max(last_receipt_at, target_time, context.disturbed_at) + _MARGIN_SECONDS:
+        gap_seconds = max(
+            _STRAGGLER_GAP_FRACTION * (last_receipt_at - context.round_opened_at), _MARGIN_SECONDS
+        )
+        if context.now < max(last_receipt_at, target_time, context.disturbed_at) + gap_seconds:
             return 0
         return len(self._plan.members) // _STRAGGLER_INTERVAL
 
@@ -105,12 +119,15 @@ class RoundPace:
     def _estimate_computation(self, site_id: str) -> float:
         """A large site has proportionally longer, up to the target time to which it limits its rows.
 
-        Beyond that, each percent of the subjects that it has is worth the reference site's time.
+        Beyond that its time grows with the root of its size, or with its percentage of all subjects.
         """
-        seconds = self._computation_seconds
-        limit = max(self._plan.target_seconds or math.inf, 100 * self._get_subject_share(site_id) * seconds)
+        seconds, ratio = (
+            self._computation_seconds,
+            self._subject_counts[site_id] / self._reference_subject_count,
+        )
+        factor = max(math.sqrt(ratio), 100 * self._get_subject_share(site_id))
         return max(
-            seconds, min(seconds * self._subject_counts[site_id] / self._reference_subject_count, limit)
+            seconds, min(ratio * seconds, max(self._plan.target_seconds or math.inf, factor * seconds))
         )
 
     def _get_subject_share(self, site_id: str) -> float:

@@ -221,7 +221,9 @@ class RoundMachine:
         )
 
     def _is_too_slow(self, site_id: str, context: RoundContext) -> bool:
-        if not self._is_slow(site_id, context) or self._is_needed(site_id):
+        processes = self._table.list_processes([site_id])
+        is_slow = self._pace.is_slow(site_id, processes, context, last_receipt_at=self._last_receipt_at)
+        if not is_slow or self._is_needed(site_id):
             return False
         is_past_target = context.now - context.round_opened_at >= (self.plan.target_seconds or math.inf)
         return is_past_target or self._pace.is_always_slow(site_id)
