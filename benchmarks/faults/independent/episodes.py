@@ -243,6 +243,8 @@ class FaultInjector:
             replica = self.order_replicas()[index]
             process = self.select_process(replica, role)
             with contextlib.ExitStack() as stack:
+                if role in ("frontend", "job"):
+                    stack.enter_context(self.record_interval("exit", f"{replica} may exit", name=replica))
                 with self.hold_at_step() as (step, _):
                     stack.enter_context(self.pause_processes([process]))
                     self.supervisor.kill_services(self.generator.choice(list(self.deployment.regions)))
