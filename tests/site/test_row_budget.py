@@ -104,13 +104,14 @@ def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, uplo
 def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
     def train_rounds(limits):
         monkeypatch.setattr(RowBudget, "select_limits", lambda *_, **__: limits)
-        rounds = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4, round_count=5)
+        rounds = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4, round_count=17)
         return rounds[0][0], np.mean([result.coefficients for result, _ in rounds[1:]], axis=0)
 
     (full, full_mean), (result, mean) = map(train_rounds, [RowLimits(), RowLimits(batch_size=96)])
     assert np.linalg.norm(result.coefficients) != np.linalg.norm(full.coefficients)
-    assert mean @ full_mean / (full_mean @ full_mean) == pytest.approx(1, abs=0.25)
-    assert np.corrcoef(mean, full_mean)[0, 1] > 0.65  # That of single deltas varies from 0.2 to 0.6.
+    # The sampling error of `full_mean` lowers this ratio: to 0.86 with 4 rounds.
+    assert mean @ full_mean / (full_mean @ full_mean) == pytest.approx(1, abs=0.2)
+    assert np.corrcoef(mean, full_mean)[0, 1] > 0.85  # That of single deltas varies from 0.2 to 0.6.
     for task, terms in result.tasks.items():
         assert np.array_equal(terms["head"]["gradient"], full.tasks[task]["head"]["gradient"])
 
