@@ -53,3 +53,41 @@ The round is within twice its limit, but that limit is above the goal of 5.5 s. 
 The question for separate machines: with 240 sites, 10 million stays and 50,000 codes, which need 130 GB of disk and 500 GB of memory, does every task come within .02 of
 pooled boosting in 15 minutes, and what do sites of up to 950,000 stays do to the round? The smallest cluster has a core for each site, a machine for each of the 8 largest, and the replicas.
 Four more machines fit the baseline meanwhile.
+
+One run of 1af721f3, with the cohort `large` 1 and otherwise as above. The median site has 14,900 stays. **The goal was missed: after 13.5 minutes, at version 30, 8 of the 14 tasks were within .02 of boosting.**
+The median round took 24.0 s. Its limit is 4.2 s (calculated): 0.9 s for a step of 102 kB, 3.0 s for an update of 364 kB, which can overlap the computing, and 0.3 s to commit.
+
+| Seconds since the previous commit, in the median of 12 rounds | Half of the sites | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Step downloaded | 1.3 | 1.4 | 1.6 | 0.2 |
+| Trained | 6.7 | 10.4 | 24.2 | 13.8 |
+| Receipt received | 7.2 | 10.9 | 24.6 | 13.7 |
+| Committed | | | 25.6 | |
+
+Until the 90%, the sites computed for 49% of the time, sent for 3%, received for 5%, waited for a reply for 11% and for other sites for 32%. The disk had 0%.
+At 1 Mbps, the download took 1.4 s at the median and 1.5 s in the slowest 1%, and the rest of the upload after the training 0.5 and 3.0 s.
+
+- **The last site had more work in all 12 rounds**, with 150,000 to 383,000 labels. A profile of one showed 81% of its time in scoring its validation subjects, 7% in the heads' statistics, and only 4% in the local steps. Since then, 1a0ca171 has reduced the validation sample.
+- The first finishing round took 108 s, for the same reason. 8ae61013 has reduced its sample.
+- The slowest large site was left out of about half of the rounds as a straggler. 8c14a2f0 waits for it.
+- The largest site needed 5.3 GB. It took 10 minutes to synthesize and load its data, mostly on one core.
+
+The baseline is LightGBM with 6 leaves on the pooled rows, at most about 400,000 a task. That is 5% of the five common tasks' stays, and all training rows of the others. It took 58,000 CPU-seconds. Both regressions stopped at its limit of 5,000 trees, so they could be higher.
+A `target.json` for this cohort has each of these scores minus .02.
+
+| Task | Boosting | Best possible | Version 30, minus boosting |
+|---|---|---|---|
+| `delirium` | .7738 | .8158 | -.018 |
+| `discharge_home` | .7609 | .7934 | -.033 |
+| `drug_reaction` | .7889 | .8343 | -.029 |
+| `hypoglycemia` | .7958 | .8469 | -.024 |
+| `icu_transfer` | .8254 | .8635 | -.015 |
+| `kidney_injury` | .8054 | .8423 | -.007 |
+| `length_of_stay` | .3446 | .4259 | -.029 |
+| `mortality` | .8754 | .9112 | -.009 |
+| `peak_lactate` | .4766 | .5796 | -.128 |
+| `pulmonary_embolism` | .8349 | .8805 | -.021 |
+| `readmission` | .7198 | .7538 | -.002 |
+| `respiratory_failure` | .8556 | .8963 | -.020 |
+| `sepsis_hourly` | .8656 | .9052 | -.000 |
+| `septic_shock` | .5926 | .8661 | +.107 |
