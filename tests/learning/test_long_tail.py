@@ -27,6 +27,7 @@ from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import DEFINITION_VERSION, FeatureSpec
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, PrivacyBudget
+from mtfed.updates import encoding
 from mtfed.updates.assignments import create_assignment
 from tests.learning.linear_sites import REGRESSION
 
@@ -134,12 +135,24 @@ def test_every_bucket_of_an_unmasked_update_has_noise(tmp_path):
 
 def test_privacy_budgets_train_the_tail_codes_that_show_under_the_noise(tmp_path):
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
-    federation = create_federation(tmp_path, row_count=2500, site_count=2, policy=policy)
+    federation = create_federation(tmp_path, row_count=1200, site_count=5, policy=policy)
     for _ in range(8):
         federation.run_round()
+    assert federation.manifest.answers
     holdout = create_rows(2000, seed=100)
     outputs = predict_days(federation.definition, federation.model, holdout.features)
     assert np.corrcoef(outputs, holdout.labels["days"])[0, 1] > 0.2  # Without the tail, it is 0 +/- 0.02.
+
+
+def test_a_budgets_tail_does_not_count_as_covering_other_sites_tensors(tmp_path):
+    federation = create_federation(tmp_path, row_count=100, site_count=2)
+    layout, code = federation.definition.layout, federation.open_round().code
+    coefficients = np.zeros(reduce_layout(layout, code.subspace).parameter_count, np.float32)
+    slices = {spec.name: part for spec, part in reduce_layout(layout, code.subspace).iterate_slices()}
+    coefficients[slices["input_weight"]] = coefficients[slices[TAIL_TENSOR]] = 1
+    assert encoding._find_encoder_part(layout, code, coefficients) == "inputs"
+    coefficients[slices["tail_projection"]] = 1
+    assert encoding._find_encoder_part(layout, code, coefficients) == "all"
 
 
 def test_a_subject_adds_a_norm_of_at_most_1_to_the_input_layer_and_the_tail_together(tmp_path):

@@ -15,7 +15,7 @@ from mtfed.codec.residues import (
     is_within_bound,
     pack_residues,
 )
-from mtfed.codec.subspace import reduce_layout
+from mtfed.codec.subspace import TAIL_TENSOR, reduce_layout
 from mtfed.masking.envelopes import create_masks
 from mtfed.masking.range_proofs import validate_proof
 from mtfed.protocol.base import Buffer, decode, encode
@@ -100,7 +100,9 @@ def _find_encoder_part(layout: Layout, code: UplinkCode | None, coefficients: Ve
     if code is None or not coefficients.any():
         return "none"
     slices = reduce_layout(layout, code.subspace).iterate_slices()
-    trains_others = any(coefficients[part].any() for tensor, part in slices if tensor.name != INPUT_TENSOR)
+    # A privacy budget's update has zeros in most of the tail, so it covers no other site's tail.
+    names = (INPUT_TENSOR, TAIL_TENSOR)
+    trains_others = any(coefficients[part].any() for tensor, part in slices if tensor.name not in names)
     return "all" if trains_others else "inputs"
 
 
