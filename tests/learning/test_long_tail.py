@@ -135,13 +135,28 @@ def test_every_bucket_of_an_unmasked_update_has_noise(tmp_path):
 
 def test_privacy_budgets_train_the_tail_codes_that_show_under_the_noise(tmp_path):
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
-    federation = create_federation(tmp_path, row_count=1200, site_count=5, policy=policy)
+    federation = create_federation(tmp_path, row_count=1500, site_count=5, policy=policy)
     for _ in range(8):
         federation.run_round()
     assert federation.manifest.answers
     holdout = create_rows(2000, seed=100)
     outputs = predict_days(federation.definition, federation.model, holdout.features)
     assert np.corrcoef(outputs, holdout.labels["days"])[0, 1] > 0.2  # Without the tail, it is 0 +/- 0.02.
+
+
+def test_a_lone_site_without_a_budget_sends_no_tail(tmp_path):
+    federation = create_federation(
+        tmp_path, row_count=300, site_count=4, policy=Policy(privacy_budget=PrivacyBudget(epsilon=8))
+    )
+    federation.set_dataset("exact", SiteDataset.split_at(create_rows(300, seed=9), 270), Policy())
+    plan, tails = federation.open_round(), []
+    assert plan.trains_only_inputs
+    layout = reduce_layout(federation.definition.layout, plan.code.subspace)
+    (indexes,) = (indexes for spec, indexes in layout.iterate_slices() if spec.name == TAIL_TENSOR)
+    federation.create_payload(
+        plan, "exact", transform_result=lambda _, result: tails.append(result.coefficients[indexes]) or result
+    )
+    assert not tails[0].any()
 
 
 def test_a_budgets_tail_does_not_count_as_covering_other_sites_tensors(tmp_path):

@@ -24,7 +24,7 @@ NoiseScope = Literal["all", "training", "budget", "none"]
 privacy budget only that of the heads."""
 EncoderPart = Literal["all", "inputs", "none"]
 """The tensors that an update trains. Of a built-in encoder, a privacy budget trains only `INPUT_TENSOR` and
-some of the tail, which count as "inputs"."""
+the tail, which count as "inputs"."""
 INPUT_TENSOR: Final = "input_weight"
 MAXIMUM_BOUND_EXPONENT: Final = 1024
 BoundExponent = Annotated[int, Meta(ge=0, le=MAXIMUM_BOUND_EXPONENT)]

@@ -95,7 +95,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     reporting_site_counts: dict[Name, PositiveCount] = {}
     """Those numbers for the sites that report metrics, which must also add all of the reports' noise."""
     trains_only_inputs: bool = False
-    """Whether every site trains only `INPUT_TENSOR`, because the other tensors' sum would be one site's."""
+    """Whether every site trains only `INPUT_TENSOR`, because the other tensors' sum would be one site's.
+    A site with a privacy budget also trains the tail."""
     masking: MaskingTerms | None = None
     evaluation: EvaluationRequest | None = None
     is_follow_up: bool = False

@@ -100,7 +100,7 @@ def _find_encoder_part(layout: Layout, code: UplinkCode | None, coefficients: Ve
     if code is None or not coefficients.any():
         return "none"
     slices = reduce_layout(layout, code.subspace).iterate_slices()
-    # A privacy budget's update has zeros in most of the tail, so it covers no other site's tail.
+    # A privacy budget trains the tail too, but covers none of the other tensors.
     names = (INPUT_TENSOR, TAIL_TENSOR)
     trains_others = any(coefficients[part].any() for tensor, part in slices if tensor.name not in names)
     return "all" if trains_others else "inputs"

@@ -11,7 +11,7 @@ from statistics import median_low
 import numpy as np
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, compute_checksum, is_within_bound
-from mtfed.codec.subspace import reduce_layout
+from mtfed.codec.subspace import TAIL_TENSOR, reduce_layout
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import compute_site_weight
 from mtfed.protocol.base import Buffer, Struct, decode
@@ -129,7 +129,9 @@ class UpdateSum:
         is_wrapped = has_wrapped(residues[:-CHECKSUM_LENGTH])
         values = self._codec.decode_sum(self._codec.get_segment(ENCODER_SEGMENT), residues)
         for tensor, indexes in reduced.iterate_slices():
-            if is_wrapped or (self.plan.trains_only_inputs and tensor.name != INPUT_TENSOR):
+            if is_wrapped or (
+                self.plan.trains_only_inputs and tensor.name not in (INPUT_TENSOR, TAIL_TENSOR)
+            ):
                 values[indexes] = 0
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         weight = weight or 1.0  # Sites that have only untrained tasks send zeros.

@@ -47,7 +47,7 @@ _FIRST_SUM_COST_FRACTION = 0.7
 _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
 _TAIL_RATE_FACTOR = 10.0
-"""Few blocks of the tail move in a round, so each takes a longer step. At 50, a common code oscillates."""
+"""For a block of the tail that has only signal. At 50, a common code oscillates."""
 _TAIL_BLOCK_SIZE = 16 * TAIL_RANK
 _TAIL_NOISE_MARGIN = 2.0
 """In standard deviations of a block's energy without a signal."""
@@ -259,7 +259,7 @@ def _create_coefficients(
     sums, tail_sums = np.split(sums, [indexes.stop - indexes.start])
     gradient[indexes] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
     if tail_indexes:
-        gradient[tail_indexes[0]] = _TAIL_RATE_FACTOR * _normalize_tail(tail_sums, noise_scale)
+        gradient[tail_indexes[0]] = _normalize_tail(tail_sums, noise_scale)
     rate = _ENCODER_RATE_FACTOR * settings.learning_rate * math.sqrt(settings.step_count)
     tensors = encoder.split_vector(torch.from_numpy(gradient))
     parts = []
@@ -273,14 +273,16 @@ def _create_coefficients(
 
 
 def _normalize_tail(sums: Doubles, noise_scale: float) -> Doubles:
-    """Give each block of the tail an RMS of the fraction of its energy that clearly exceeds the noise's.
+    """Give each block of the tail an RMS of about 1, and more as its energy clearly exceeds the noise's.
 
-    Most codes have too few subjects to show under the noise, which would only disturb their weights.
+    Most codes have too few subjects to show under the noise, which a long step would add to them.
     """
     blocks = np.pad(sums, (0, -len(sums) % _TAIL_BLOCK_SIZE)).reshape(-1, _TAIL_BLOCK_SIZE)
-    limit = noise_scale**2 * (1 + _TAIL_NOISE_MARGIN * math.sqrt(2 / _TAIL_BLOCK_SIZE)) + 1e-30
-    squares = np.square(blocks).mean(1, keepdims=True).clip(min=limit)
-    normalized: Doubles = blocks * (1 - limit / squares) / np.sqrt(squares)
+    squares = np.square(blocks).mean(1, keepdims=True) + 1e-30
+    limit = noise_scale**2 * (1 + _TAIL_NOISE_MARGIN * math.sqrt(2 / _TAIL_BLOCK_SIZE))
+    normalized: Doubles = (
+        blocks * (1 + _TAIL_RATE_FACTOR * (1 - limit / squares).clip(min=0)) / np.sqrt(squares)
+    )
     return normalized.ravel()[: len(sums)]
 
 

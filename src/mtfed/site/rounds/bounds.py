@@ -12,7 +12,7 @@ from statistics import geometric_mean
 
 import numpy as np
 
-from mtfed.codec.subspace import reduce_layout
+from mtfed.codec.subspace import TAIL_TENSOR, reduce_layout
 from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
@@ -72,8 +72,10 @@ def clip_deltas(
     if assignment.code is None:
         return result
     tasks, coefficients = _copy_values(result)
+    # Under a privacy budget the tail has its own noise. Otherwise only other sites' tails would cover it.
+    names = (INPUT_TENSOR, TAIL_TENSOR) if result.release_cost else (INPUT_TENSOR,)
     for tensor, indexes in reduce_layout(layout, assignment.code.subspace).iterate_slices():
-        if assignment.trains_only_inputs and tensor.name != INPUT_TENSOR:
+        if assignment.trains_only_inputs and tensor.name not in names:
             coefficients[indexes] = 0
     parts = list(
         _iterate_deltas(layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts)
