@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -110,7 +111,7 @@ class Polling:
             record = view.round
             if site.lacks_version(record.latest.version):
                 if self._can_attach_artifacts(site, request, record.latest):
-                    await self._wait_for_opening()
+                    await self._wait_for_opening(request)
                 break
             if await self._find_plan(site, request.handled_round):
                 break
@@ -164,10 +165,16 @@ class Polling:
             and latest.step_size <= MAXIMUM_ATTACHED_STEP_SIZE
         )
 
-    async def _wait_for_opening(self) -> None:
+    async def _wait_for_opening(self, request: PollRequest) -> None:
+        """A slow link starts on the step at once, and the round opens during its transfer."""
         view = self._view
         is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
-        if is_due and len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT:
+        step_seconds = view.round.latest.step_size / (125 * (request.uplink_kilobits_per_second or math.inf))
+        if (
+            is_due
+            and len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT
+            and step_seconds < _OPENING_WAIT_SECONDS / 2
+        ):
             await view.round_changed.wait(view.round_changed_at + _OPENING_WAIT_SECONDS - time.monotonic())
 
     async def _find_artifacts(self, latest: VersionRecord) -> VersionArtifacts | None:
