@@ -188,7 +188,7 @@ def test_a_site_that_is_always_the_last_is_left_out_of_one_round_in_100():
 
 def test_a_round_leaves_out_no_more_than_one_straggler_per_100_members():
     seconds = dict.fromkeys(map(str, range(200)), 4)
-    assert start_federation(200).run_round(seconds | {"50": 7, "51": 7}) == (4.5, {"50", "51"})
+    assert start_federation(200).run_round(seconds | {"50": 7, "51": 7}) == (4.4, {"50", "51"})
     assert start_federation(200).run_round(seconds | {"50": 7, "51": 7, "52": 7}) == (7, set())
 
 

@@ -1,4 +1,4 @@
-"""A large site on a slow link sends its encoder's segment before its update is complete."""
+"""A site on a slow link sends its encoder's segment before its update is complete."""
 
 import dataclasses
 from types import SimpleNamespace
@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
-from mtfed.protocol.configuration import ModelConfiguration
 from mtfed.protocol.rounds import Update
 from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
@@ -58,8 +57,7 @@ async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got
 
 
 async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort, tmp_path):
-    model = ModelConfiguration(version=3)  # Its encoder segment fits into one burst of the link.
-    cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3, model=model)
+    cluster = await start_cluster(replica_count=3, minimum_site_count=5, last_version=3)
     synthesize_cohort(tmp_path / "large", site_count=10, subject_count=12_000, includes_test_set=False)
     large = max((tmp_path / "large" / "sites").iterdir(), key=measure_size)
     others = sorted((small_cohort / "sites").iterdir(), key=measure_size)[-4:]

@@ -14,8 +14,9 @@ _REFERENCE_FRACTION = 0.8
 _SLOW_FACTOR = 2.0
 _MARGIN_SECONDS = 0.5
 """A site is slow beyond that multiple of the reference site's computation, this margin and its transfers."""
-_SLOW_GAP_FRACTION, _STRAGGLER_GAP_FRACTION = 0.25, 0.1
+_SLOW_GAP_FRACTION, _STRAGGLER_GAP_FRACTION = 0.25, 0.05
 """Of the time until the last receipt: how long after it a slow site, and a straggler, is still awaited."""
+_MINIMUM_GAP_SECONDS = 0.35
 _MINIMUM_COMPUTATION_FRACTION = 1 / 3
 """Of the reference time. The rest is at most taken for transfers, whose time is only an estimate."""
 _TOLERATED_SLOW_ROUND_COUNT = 2
@@ -96,11 +97,11 @@ class RoundPace:
         """Return how many stragglers the round may leave out now: none until the receipts have paused."""
         if self._plan.target_seconds is None or self._plan.evaluation or context.may_hide_sites:
             return 0
-        target_time = context.round_opened_at + self._plan.target_seconds
+        target_time = context.round_opened_at + self._plan.target_seconds + _MARGIN_SECONDS
         gap_seconds = max(
-            _STRAGGLER_GAP_FRACTION * (last_receipt_at - context.round_opened_at), _MARGIN_SECONDS
+            _STRAGGLER_GAP_FRACTION * (last_receipt_at - context.round_opened_at), _MINIMUM_GAP_SECONDS
         )
-        if context.now < max(last_receipt_at, target_time, context.disturbed_at) + gap_seconds:
+        if context.now < max(target_time, max(last_receipt_at, context.disturbed_at) + gap_seconds):
             return 0
         return len(self._plan.members) // _STRAGGLER_INTERVAL
 

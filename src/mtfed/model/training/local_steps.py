@@ -34,8 +34,7 @@ from mtfed.updates.encoding import TrainingResult
 _NOISE_ROW_COUNT = 32
 """The rows whose gradient gives the encoder's noise its scale and its directions."""
 _LARGE_SAMPLE_SIZE = 500
-"""Smaller samples free too little memory to be worth the next round's page faults, and take too little
-time to be worth an early upload."""
+"""Smaller samples free too little memory to be worth the next round's page faults."""
 
 
 def train_locally(
@@ -49,8 +48,7 @@ def train_locally(
     """Take the local steps first, so that their delta can leave. Then fill in the statistics of `context`."""
     encoder, sampler, settings = context.encoder, context.sampler, context.directive.training
     cache = EmbeddingCache(encoder, context.inputs.base, context.features)
-    is_large = not context.class_minimum and sampler.estimate_head_row_count() >= _LARGE_SAMPLE_SIZE
-    send_delta = context.inputs.send_delta if is_large else None
+    send_delta = None if context.class_minimum else context.inputs.send_delta
     limits = _select_limits(context, cache, row_budget, context.inputs.upload_seconds if send_delta else 0.0)
     with row_budget.measure_speed(encoder.module):
         sample = draw_head_sample(context, generator, limits.head_fraction)

@@ -23,6 +23,8 @@ from mtfed.updates.encoding import TrainingResult
 _MINIMUM_UPLOAD_SECONDS = 0.25
 """A shorter upload gains less than a further request costs."""
 _MAXIMUM_PIECE_SECONDS = 4.0
+_SMALLEST_SIZE_LIMIT = 500_000
+"""That time at 1 Mbps. A busy replica lowers the link's estimate, which must not shorten the prefix."""
 
 
 class EarlyUpload:
@@ -85,8 +87,9 @@ def is_prefix_useful(client: SiteClient, assignment: Assignment, *, upload_secon
 def select_prefix(client: SiteClient, payload: bytes) -> bytes:
     """Return `payload` up to the end of its encoder segment, or as much as one request may carry."""
     segment, link = decode(payload, Update).segments[ENCODER_SEGMENT], client.link
-    size_limit = min(int(_MAXIMUM_PIECE_SECONDS * link.bytes_per_second), link.maximum_burst_size)
-    return payload[: min(payload.index(segment) + len(segment), size_limit, site_api.MAXIMUM_PIECE_SIZE)]
+    size_limit = max(int(_MAXIMUM_PIECE_SECONDS * link.bytes_per_second), _SMALLEST_SIZE_LIMIT)
+    size_limit = min(size_limit, link.maximum_burst_size, site_api.MAXIMUM_PIECE_SIZE)
+    return payload[: min(payload.index(segment) + len(segment), size_limit)]
 
 
 async def send_prefix(
