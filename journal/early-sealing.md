@@ -24,6 +24,25 @@ A restarted site used to be awaited if it was ready within 3 s of the opening. W
 
 **Cost.** One awaited site is reason enough to wait. The machine keeps the missing sites in a queue, and examines the first until that delivers or drops out. With 2,000 sites a round reads under 1.2 records per site in all (a test). It scans the members once a second only while no receipt arrives.
 
+## Stragglers, and the size of the allowance
+
+At 240 sites the first rule cost too much. A silent 1 Mbps site was awaited for its heartbeat, twice its upload and 1.75 s, which added 2 to 5 s to a round of 4 s. The allowance counted the transfers twice, and grew without a limit with a site's size, although its rows do not.
+
+| Option | Outcome |
+|---|---|
+| Short heartbeats once 80% have delivered | Not built. A heartbeat can queue behind the site's own upload, so a silent 1 Mbps site would still cost 1.5 s (calculated) |
+| Each site reports its remaining time | Not built. A site that never completes a round has no total to report |
+| **Spend the 1% that the goal allows** | Chosen. Once at most 1% of the members are missing and the receipts pause, the round is sealed, whatever the cause. A site is left out so once in 100 rounds, so no site's data is dropped systematically |
+
+A new leader does not know whom its predecessor left out. A site that is always the last therefore misses one more round for each change of the leader.
+
+The slow rule now subtracts the reference sites' transfers, and allows twice their computation, because healthy machines differ by that much. A replica that refuses connections stops counting as late after 1 s. It used to suspend every early seal for 15 s.
+
+**What failed:** the first limit on a large site's allowance was its percentage of the subjects. With 10 million stays, whose validation no budget bounded, three sites with about 1.5% each needed 21 to 29 s, and missed half of their rounds while the round waited for others nearly as long.
+The allowance now grows at least with the root of the size, and no site is slow soon after another's receipt. That is tested with those times in the state machine, and has not run at that size.
+
+[fast-round](fast-round.md#the-path-of-one-round) has the rounds with silent sites before and after.
+
 ## Results
 
 Real processes with "small", on a machine with twice as many busy processes as cores. One run each.
@@ -32,6 +51,8 @@ Real processes with "small", on a machine with twice as many busy processes as c
 |---|---|---|---|
 | Another of 10 sites is suspended in each round | 1.7 s | 3.3 s | 13 s |
 | One of 9 sites has 5% of a CPU | 2.1 s | 3.3 s; 2.1 s from its fourth round on, when the alert names it | 6 times as long |
+
+With the later rules, on a machine with six times as many busy processes as cores, the two rows are 2.1 to 3.2 s and 1.7 to 3.6 s.
 
 In the machine alone, with lognormal training times, 1 Mbps sites are in at least 99% of their rounds, whether they are 60% or 10% of the sites. That is a test, not a measurement of real links.
 

@@ -70,7 +70,45 @@ On `hospital` 3, all of 384, 832 and 1,952 buckets are at target from version 8,
 The local steps come first. Their masked delta is the start of the update's bytes, and leaves as a **prefix** while the heads' embeddings and the validation are computed. The replica keeps it in memory, and the update's digest verifies it, so nothing about receipts or durability changed.
 Without the seeds, which are in the envelopes, a prefix is random. If the finished update does not start with it, as after a repair of a faulty result, the site draws new masks.
 
-It hides up to the upload's 1.1 s at a large site on a slow link (calculated), which is what lets the target time be 1.3 s with about the same rows as 1.8 s without it. Small sites, fast links, gateways and unmasked rounds do not use it.
+It hides up to the upload's 1.1 s at a large site on a slow link (calculated), which is what lets the target time be 1.3 s with about the same rows as 1.8 s without it. Fast links, gateways and unmasked rounds do not use it.
+
+## The path of one round
+
+A real 1 Mbps site's egress log, among 120 sites with 32 codes and 80 ms round trips, on a busy machine. [round-bytes](round-bytes.md) has the sizes with more codes.
+
+| Before | Seconds | Bytes | Now |
+|---|---|---|---|
+| The poll returns the version | | 1,300 | One poll returns the version, its step and header, and the assignment |
+| The step | 0.77 | 78,000 | |
+| Applying and hashing it | 0.07 | | The same |
+| A second poll, for the assignment | 0.30 | 8,900 | |
+| Training, and a heartbeat | 1.0 | | The seal answers only the heartbeats of sites without a receipt |
+| The update, and its receipt | 1.8 | 168,000 | The encoder's segment leaves first, also at a small site |
+| The manifest's header, in the background | | 6,700 | |
+| Polls of 2 s until the commit | 0.7 to 1.1 | | A poll lasts as long as the last rounds did |
+
+A poll waits up to 0.5 s for the next round's opening, which puts that on the critical path. A second poll would cost a 1 Mbps site about as much, less 0.13 s (calculated). A corrupt or interrupted response falls back on the resumable download.
+The model's 160 MB were written in every round, and the next version waited for that write. It now happens at most every 15 s. A site that returned to a restarted replica lost its prefix, and now returns only between rounds.
+
+240 emulated "40m" sites with 32 codes train for 1.5 to 2.1 s. About one per round goes silent, the leader is killed at a seal, and a key holder exits. Three alternating runs of 10 rounds on one quiet machine; the later build also has changes to the coordinator.
+
+| Seconds, rounds 2 to 10 | Round trip | Each run's median round | The longest | Wait after the last receipt, with a silent site | Requests per site and round |
+|---|---|---|---|---|---|
+| 705fc065 | 40 ms | 6.9, 6.9, 6.9 | 8.5 | 1.7 to 3.4 | 8.3 |
+| With one poll, stragglers and 2-bit steps | 40 ms | 5.0, 4.9, 5.2 | 6.5 | 0.5 to 0.6 | 3.7 |
+| 705fc065 | 200 ms | 7.7, 7.7, 7.7 | 11.3 | 2.1 to 5.2 | 8.7 |
+| The later build | 200 ms | 5.2, 5.1, 5.2 | 5.5 | 0.5 to 0.6 | 4.1 |
+
+Every healthy 1 Mbps site was in every round. No run had an overload, or a change of the leader without the kill, which added 0.7 to 2.3 s between the seal and the commit.
+**Round 1 took 12.5 s in every run.** Four sites went silent in it, which is above 1%, and no site counts as slow for 13 s after the replicas' start. In the later build the key holders' answers took up to 1.6 s, against 0.5 s. That did not recur on a later commit, and I did not find the cause.
+
+**The limit** on `hospital` is 0.8 s for 97 kB down, 1.8 s for 212 kB up, 0.1 s for round trips, and 0.4 s for the shortest local steps: 3.1 s, and 3.5 s with the hashes of the model at a replica and a site (calculated). With 240 real sites a round took 7.5 s.
+Of the rest, 1.5 s or more are small sites on slow cores that are already at the smallest batch, 0.8 s pass between the seal and the commit, and 0.3 s until the next opening.
+
+| Not built | Why |
+|---|---|
+| Applying a step while it downloads | The model's hash and the pending change take 0.1 s, and both need the whole step |
+| One request for the prefix and the rest | The signature covers the body's hash. The gap between the two is one round trip |
 
 ## The sum's width
 
