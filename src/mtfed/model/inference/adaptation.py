@@ -47,6 +47,8 @@ _REGRESSION_WEIGHT_FACTOR = 0.1
 """On `_WEIGHT_VARIANCES`, because a few extreme subjects decide a least-squares fit."""
 _MAXIMUM_ROW_COUNT = 200_000
 """A task with more labelled rows is adapted on a random sample of this size."""
+_BLOCK_ROW_COUNT = 2048
+"""The Hessian adds up blocks that fit a core's cache."""
 _MAXIMUM_ITERATION_COUNT = 50
 _LOSS_TOLERANCE = 1e-4
 """Newton's method ends at a step that would reduce the summed loss by less than this."""
@@ -226,7 +228,10 @@ def _find_posterior_mode(
     for _ in range(_MAXIMUM_ITERATION_COUNT):
         new_outputs = outputs + inputs @ change
         gradient = task_loss.compute_gradients(new_outputs, targets) @ inputs + precisions * change
-        hessian = (inputs.T * task_loss.compute_curvatures(new_outputs)) @ inputs + precisions.diag()
+        hessian, curvatures = precisions.diag(), task_loss.compute_curvatures(new_outputs)
+        for start in range(0, len(inputs), _BLOCK_ROW_COUNT):
+            block = inputs[start : start + _BLOCK_ROW_COUNT]
+            hessian.addmm_(block.T, block * curvatures[start : start + _BLOCK_ROW_COUNT, None])
         step = torch.linalg.solve(hessian, gradient)
         if gradient @ step / 2 < _LOSS_TOLERANCE:
             break
