@@ -73,11 +73,14 @@ def run_federation(
     round_count: int = 60,
     replica_count: int = 3,
     kilobits_per_second: float = 1000.0,
+    scoring_interval: Annotated[int, typer.Option(min=1, help="Between the scored versions.")] = 1,
 ) -> None:
     """Train with a process for each site on this machine, and score the versions."""
     from benchmarks.large_data.federation import FederationBenchmark
 
-    benchmark = FederationBenchmark(cohort_directory.absolute(), output_directory.absolute(), encoder)
+    benchmark = FederationBenchmark(
+        cohort_directory.absolute(), output_directory.absolute(), encoder, scoring_interval
+    )
     with show_progress():
         asyncio.run(benchmark.run_rounds(minutes, round_count, replica_count, kilobits_per_second))
     benchmark.print_report(target)

@@ -26,7 +26,7 @@ _ROUND_TRIP_MILLISECONDS = 40.0
 
 
 class FederationBenchmark:
-    def __init__(self, cohort_directory: Path, directory: Path, encoder: str) -> None:
+    def __init__(self, cohort_directory: Path, directory: Path, encoder: str, scoring_interval: int) -> None:
         directory.mkdir(parents=True)
         self._cohort_directory, self._directory = cohort_directory, directory
         for name in ("federation.toml", "features.csv"):
@@ -34,6 +34,7 @@ class FederationBenchmark:
         update_federation(
             directory / "federation.toml", encoder=encoder, pace="continuous", last_version=10**9
         )
+        self._scoring_interval = scoring_interval
         self._commit_seconds: dict[int, float] = {}
 
     async def run_rounds(
@@ -88,7 +89,7 @@ class FederationBenchmark:
             tasks=settings.tasks,
         )
         cohort, evaluations = Cohort(definition, await cluster.admin.fetch_model(0), settings, {}, test), []
-        for version, seconds in self._commit_seconds.items():
+        for version, seconds in list(self._commit_seconds.items())[:: -self._scoring_interval]:
             results = await asyncio.to_thread(cohort.measure_model, await cluster.admin.fetch_model(version))
             evaluations.append(Evaluation(version=version, tasks=results))
             scores = " ".join(f"{result.score:.3f}" for result in results.values())
