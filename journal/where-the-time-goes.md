@@ -91,3 +91,8 @@ A `target.json` for this cohort has each of these scores minus .02.
 | `respiratory_failure` | .8556 | .8963 | -.020 |
 | `sepsis_hourly` | .8656 | .9052 | -.000 |
 | `septic_shock` | .5926 | .8661 | +.107 |
+
+## 2,000 and 5,000 emulated sites
+
+The question for separate machines: on one machine the load generator takes 12 ms of CPU per site and round from the replicas' cores. What is the sync time without that competition?
+It needs three replicas and ten generators, with 8 cores each.
