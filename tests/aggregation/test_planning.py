@@ -83,7 +83,8 @@ def test_five_sites_are_masked_however_few_are_members(states, expected):
 
 def test_task_weights_follow_the_exponent():
     aggregation = AggregationSettings(task_weight_exponent=0.5)
-    label_counts = {site_id: {"common": 4_500_000, "rare": 500_000} for site_id in "ab"}
+    # Larger sites would take more steps, whose weights follow the event counts.
+    label_counts = {f"site-{index}": {"common": 2250, "rare": 250} for index in range(400)}
     plan = Federation(Settings(tasks=TASKS, aggregation=aggregation), label_counts).plan_round()
     assert plan.task_weights == pytest.approx({"common": 0.75, "rare": 0.25}, abs=1e-3)
 
