@@ -43,8 +43,9 @@ Release 0.4.3 had .017 before it, and at least .015 afterwards. The test now mig
 
 ## After idling and the worker processes
 
-Seven cases had failed, timed out or not finished at 19083266. Each ran once more, with a timeout of 1,200 s. The corrupt database that spreads and the frozen rare head hold unchanged, after 261 and 766 s.
-None of the others shows its bug.
+All 120 current cases ran once, at commits from 1af721f3 to 94e240a6, on an overloaded machine with a timeout of 1,200 s. **115 hold unchanged, 4 hold as adapted copies, and 1 no longer fits.** One was repeated,
+because its source changed while it started. The corrupt database that spreads and the frozen rare head, which had timed out before, only needed the longer timeout. The invalid plan's case now holds because `encoder_noise = 1e30` is refused.
+The controls were not run.
 
 | Case | Why it no longer fits | Adapted copy | Test that covers the bug |
 |---|---|---|---|

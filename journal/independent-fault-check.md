@@ -472,6 +472,7 @@ alone takes longer. The smallest set-up is three machines for the replicas, two 
 | 25 | 43d2168f | 10 | 240 | 6 outages; power losses | 317 | 71,910 | 5 | 0 |
 | 26 | 1af721f3 | 1 | 12 | Every site ran twice, with 387 conflicting uploads, while etcd paused and disks rolled back | 64 | 752 | 0 | 0 |
 | 27 | 8d12fcc7 | 1 | 15 | 9 minutes of overlapping crashes, pauses and partitions | 111 | 1,642 | 2 | 0 |
+| 28 | 0a81c763 | 1 | 240 | 14 episodes, with 3 outages, a drain and 2 halts | 69 | 15,702 | 0 | 0 |
 
 The runs on one machine took 2 local steps, and shared its 32 cores with 60 to 220 other runnable processes. Runs 24 and 25 predate the batches of receipts and the step in a poll's response.
 Every refusal but the two below was `key_holders_lost`, after a fault of two key holders or, in run 27, of random sites.
@@ -491,6 +492,12 @@ unchosen steps; only the runs on one machine choose them.
 encoder on it, so the key holders released nothing, as docs/privacy.md promises. The next round committed 2 to 3 s later. A task is pooled if it keeps its minimum without any one *site*.
 Requiring that without any one *region* would prevent the refusal, but keep such a task's small sites out of the encoder in every round, to save one round in an outage. Releasing only the heads
 is no way out, because a segment also has the training head's delta, which depends on the local encoder. Neither was built.
+
+Run 28 was ended after half of its episodes to free the machine, and its final state was recorded by `observe`. Its median round took 12.7 s, so it says nothing about the 15 s, which two of its outages missed with 16 and 32 s.
+
+**Found: a paused frontend counted as an endless overload.** Its unanswered ping was the replica's measure of delay. The replica therefore stayed ready and the leader, and told the sites to use timeouts of up to 288 s. In run 28 a round
+took 62 s, and 30 sites missed every round, because their uploads hung on that frontend while their probes reached the other one. At 12 sites the first runs had passed this episode in 8 s. With a site that crashes meanwhile, two versions took
+96 s there. Since e5a17c73 a replica exits when a worker is silent for 12 s, and the same seed takes 18 s. A paused job process of the leader went from 43 s to 6 s, on a less busy machine.
 
 Seen and left:
 
