@@ -35,6 +35,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
 | | [series-curves](series-curves.md) | Fixed curves of each series, rates that follow the weights, and a U shape in the linear path |
+| | [residual-path](residual-path.md) | The parts of the gap to boosting, and a pooled linear correction of each head |
 | | [bounded-ranges](bounded-ranges.md) | The size of the encoder's sum refuses no round |
 | | [sparse-input-layer](sparse-input-layer.md) | 50,000 codes, and a round at a large site |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |

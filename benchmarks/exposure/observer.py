@@ -7,6 +7,7 @@ the probe misses is compared with those of nearby rounds.
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import torch
@@ -207,18 +208,17 @@ class Observer:
             task
         ].input_norm
         terms = errors * torch.nn.functional.pad(centered, (0, 1), value=BIAS_INPUT)
+        sizes = {"path_gradient": terms.shape[1], "residual_gradient": centered.shape[1]}
 
-        def read_gradient(part: Contribution) -> Tensor:
-            if "path_gradient" not in part.tasks[task].dtype.names:
-                return torch.zeros(terms.shape[1], dtype=torch.float64)
-            return torch.tensor(part.tasks[task]["path_gradient"]).view(FOLD_COUNT, -1).sum(0)
+        def read_gradient(field: str, weights: Tensor, part: Contribution) -> Tensor:
+            if field not in part.tasks[task].dtype.names:
+                return weights.new_zeros(len(weights))
+            return weights @ torch.tensor(part.tasks[task][field]).view(-1, sizes[field]).sum(0)
 
-        for ridge in _RIDGES:
-            weights = self._whiten(terms, ridge).double()
-            yield (
-                ("path gradient", f"ridge {ridge}"),
-                lambda part, weights=weights: weights @ read_gradient(part),
-            )
+        for field in sizes.keys() & directive.extra_fields[task].keys():
+            for ridge in _RIDGES:
+                weights = self._whiten(terms[:, : sizes[field]], ridge).double()
+                yield (field.replace("_", " "), f"ridge {ridge}"), partial(read_gradient, field, weights)
 
     def _match_noise(
         self, inputs: Tensor, gradients: Tensor, delta: Tensor, ridge: float

@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "2c316e457723ee8f3507072a9ec75b853a7c97467b0e5436a38945f520692f5e"
+GOLDEN_MODEL_HASH = "f1b27dd6869250ae3a9bd06a8f9fd6db88b12986449a8a1a3bc1b16e437cc795"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from mtfed.data.dataset import SiteDataset
+from mtfed.learning import residual_path
 from mtfed.learning.directive import get_directive
 from mtfed.model.training.trainer import SUM_FUNCTIONS
 from mtfed.protocol.learning import TaskState
@@ -86,8 +87,11 @@ def test_the_noise_of_the_squared_errors_covers_one_subject(
     assert abs(change) < 0.7 * np.std(sums)
 
 
-def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_its_bound(tmp_path):
+def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_its_bound(
+    tmp_path, monkeypatch
+):
     """It covers the linear path's sums and the finishing sums, of a training and of a validation subject."""
+    monkeypatch.setattr(residual_path, "_MINIMUM_EVENT_COUNT", 0)
     labels = {"death": linear_sites.define_outcome(-1, 0), "days": linear_sites.define_value(1)}
     tasks = {"death": linear_sites.BINARY, "days": linear_sites.REGRESSION}
     datasets = [linear_sites.create_rows(150, labels, seed=seed, rows_per_subject=3) for seed in range(2)]
@@ -116,4 +120,4 @@ def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_it
         federation.commit_round(
             plan, {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
         )
-    assert len(fields) == 7
+    assert len(fields) == 9

@@ -17,7 +17,7 @@ from mtfed.codec.geometry import Vector, check_finite
 from mtfed.protocol.base import Buffer, Name, Struct
 from mtfed.protocol.errors import FormatError
 
-FILTER_COUNT = 7
+FILTER_COUNT = 8
 BIAS_INDEX, LIMIT_INDEX = -2, -1
 WEIGHT_INDEXES = slice(BIAS_INDEX)
 

@@ -17,7 +17,7 @@ from mtfed.learning.directive import Directive, get_directive
 from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.linear_algebra import sum_rows
-from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, create_fold_models
+from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, RESIDUAL_ROW, create_fold_models
 from mtfed.learning.schedule import list_lagging_tasks
 from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, start_finishing
 from mtfed.learning.state import LearnerState
@@ -150,8 +150,9 @@ def _finish_head(model: Model, output: str, state: FinishingState, code_count: i
     head = head_scale * model.heads[output].astype(np.float64)
     split_head(head).bias[:] += bias
     path = create_path(0, code_count)
-    if state.path_limit and path_scale:
+    if state.path_limit:
         row = path_scale / FOLD_COUNT * sum_rows(create_fold_models(model.linear_paths[output]))
         row[LIMIT_INDEX] = abs(path_scale) * state.path_limit
-        path = row[None].astype(np.float32)
+        row += head_scale * model.linear_paths[output][RESIDUAL_ROW].astype(np.float64)
+        path = row[None].astype(np.float32) if row.any() else path
     return head.astype(np.float32), path

@@ -28,6 +28,8 @@ FOLD_COUNT = 3
 FOLD_ROWS = slice(1, 1 + FOLD_COUNT)
 CENTER_ROW, DIRECTION_ROW = FOLD_ROWS.stop, FOLD_ROWS.stop + 1
 """The mean input, and the unit vector along the last gradient."""
+RESIDUAL_ROW, RESIDUAL_DIRECTION_ROW = DIRECTION_ROW + 1, DIRECTION_ROW + 2
+"""See `mtfed.learning.residual_path`."""
 NORM_ROUND, CENTER_ROUND, DIRECTION_ROUND = range(3)
 GRADIENT_FIELD = "path_gradient"
 CENTER_BOUND = 1.3
@@ -35,9 +37,9 @@ CENTER_BOUND = 1.3
 
 _SCARCE_EVENT_COUNT = 400
 """A task with fewer events has too few validation subjects to show a moderate signal."""
-_SMALL_FEDERATION_EVENT_COUNT = 2000
+_SMALL_FEDERATION_EVENT_COUNT = 8000
 _SMALL_FEDERATION_EVENTS_PER_CODE = 100
-"""With more events in all tasks than these two give, the encoder is as good as a linear model."""
+"""With more events in all tasks than these two give, a path and its residual gain little."""
 _MAXIMUM_STEP_NOISE = 0.15
 """The RMS by which one round's noise may move the outputs, in units of the labels' standard deviation."""
 _CONSTANT_STEP_COUNT = 4
@@ -69,7 +71,9 @@ def list_path_fields(state: PathState, code_count: int) -> dict[str, int]:
         return {"path_moment": 1}
     if state.round_count == CENTER_ROUND:
         return {"path_center": input_size}
-    return {"path_moment": 1, GRADIENT_FIELD: FOLD_COUNT * (input_size + 1)}
+    fields = {"path_moment": 1, GRADIENT_FIELD: FOLD_COUNT * (input_size + 1)}
+    residual_fields = {"residual_gradient": input_size, "residual_moment": 1}
+    return fields | residual_fields if state.residual_annealing else fields
 
 
 def get_gradient_bound(state: PathState) -> float:
@@ -97,7 +101,7 @@ def advance_path(
 
     Each sum's noise has a standard deviation of `noise_ratio` times its bound.
     """
-    rows = create_path(DIRECTION_ROW + 1, code_count).astype(np.float64)
+    rows = create_path(RESIDUAL_DIRECTION_ROW + 1, code_count).astype(np.float64)
     if state.round_count > NORM_ROUND and path is not None:
         rows[:] = path
     noise_scale = noise_ratio / subject_count
@@ -108,10 +112,12 @@ def advance_path(
     elif state.round_count == CENTER_ROUND:
         center = _shrink_center(sums["path_center"] / subject_count, CENTER_BOUND * noise_scale)
         rows[CENTER_ROW, WEIGHT_INDEXES] = state.input_norm * center
+        rows[RESIDUAL_DIRECTION_ROW, WEIGHT_INDEXES] = normalize_vector(center)
         rows[FOLD_ROWS, BIAS_INDEX] = head.output_mean
         curvature = task_type.estimate_curvature(_CURVATURE_GROWTH * squared_error)
         # A tight bound lowers the noise, and a wide one the bias against long stays.
-        width = min(max(math.sqrt(subject_count * min(squared_error, 0.25) / code_count), 1), 2)
+        width = min(math.sqrt(subject_count * min(squared_error, 0.25) / code_count), 2)
+        width = max(width * get_row_gain(head), 1)
         state = replace(
             state,
             input_norm=state.input_norm * math.sqrt(max(1 - compute_dot(center, center), 0.1)),
@@ -126,9 +132,11 @@ def advance_path(
         curvature = get_row_gain(head) * subject_count * state.curvature * (1 - 1 / FOLD_COUNT)
         variance = max(float(sums["path_moment"][0]) / subject_count, 0) * get_moment_unit(code_count)
         state = _take_step(state, rows, sums[GRADIENT_FIELD], curvature, variance, min(penalty, 1.0))
-    return replace(state, round_count=state.round_count + 1), rows.clip(
-        -_MAXIMUM_VALUE, _MAXIMUM_VALUE
-    ).astype(np.float32)
+    return replace(state, round_count=state.round_count + 1), limit_values(rows)
+
+
+def limit_values(rows: Doubles) -> Vector:
+    return rows.clip(-_MAXIMUM_VALUE, _MAXIMUM_VALUE).astype(np.float32)
 
 
 def get_moment_unit(code_count: int) -> float:

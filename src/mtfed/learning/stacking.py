@@ -63,6 +63,11 @@ _HARMLESS_SCALE = 0.04
 _MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE = 0.03, 80
 """The encoder hardly memorizes a task with less weight, or with more events per code and unit of weight. The
 default of such a head can be as large as its path."""
+_TRUSTED_EVENTS_PER_CODE, _TRUSTED_EVENT_COUNT = 10, 400
+"""With the larger of these counts, half of the default's odds go to a head that keeps all of its scale."""
+_MAXIMUM_TRUSTED_SCALE = 1.25
+_RARE_CURVATURE = 0.1
+"""Below it, an outcome with many rows per subject has more positive subjects than events."""
 _DEFAULT_ODDS = 1.5
 _RANGE_ODDS = 0.5
 """The prior odds of a coefficient's default, and their rise with each prior scale in its range. A head that
@@ -238,6 +243,7 @@ def advance_finishing(
         noise_variance=noise_scale * noise_scale,
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
         memorization=task_weight * min(1 / _MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE / events_per_code),
+        trust_odds=_compute_trust_odds(task_type, head, event_count, code_count, mean_curvature),
     )
     if not task_type.is_continuous:
         previous = multiply_arrays(factor.T, np.array(state.coefficients))[1:]
@@ -275,6 +281,16 @@ def advance_finishing(
     return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
 
 
+def _compute_trust_odds(
+    task_type: TaskType, head: TaskState, event_count: float, code_count: int, mean_curvature: float
+) -> float:
+    """Return the odds that a task of little weight has too many events for memory to inflate its head."""
+    rarity = 1 if task_type.is_continuous else max(_RARE_CURVATURE / mean_curvature, 1)
+    ratio = event_count * min(math.sqrt(max(head.row_ratio, 1)), rarity * rarity)
+    ratio /= max(_TRUSTED_EVENTS_PER_CODE * code_count, _TRUSTED_EVENT_COUNT)
+    return (ratio * ratio) * (ratio * ratio)
+
+
 def _estimate_variance_factor(
     weight_sum: float, exact_count: int, budget_count: int, *, subject_variance: float
 ) -> float:
@@ -301,6 +317,7 @@ def _estimate_scales(
     noise_variance: float,
     loss_unit: float,
     memorization: float,
+    trust_odds: float,
 ) -> tuple[Doubles, float, float]:
     """Return the posterior mean of the two standardized coefficients, the folds' own, and the evidence.
 
@@ -336,11 +353,16 @@ def _estimate_scales(
             _PRIOR_SCALES[0] / math.sqrt(loss_unit),
         )
     limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path_mean / (1 + memorization)
-    head_scales = np.append(
-        grid * _MAXIMUM_HEAD_SCALE * factor[2, 2], min(_DEFAULT_HEAD_SCALE * factor[2, 2], limit)
-    )
+    # A head that understates the path's part also understates its own. More of the path would dilute it.
+    trusted_scale = min(max(path_mean / max(factor[2, 1], _SCALE_RANGE[0]), 1), _MAXIMUM_TRUSTED_SCALE)
+    trust = trust_odds / (trust_odds + max(memorization, 1))
+    defaults = min(_DEFAULT_HEAD_SCALE * factor[2, 2], limit), trusted_scale * factor[2, 2]
+    head_scales = np.append(grid * _MAXIMUM_HEAD_SCALE * factor[2, 2], defaults)
     head_mean, head_evidence = _compute_posterior(
-        head_scales, [(head_estimate, head_variance)], _PRIOR_SCALES[1] / math.sqrt(loss_unit)
+        head_scales,
+        [(head_estimate, head_variance)],
+        _PRIOR_SCALES[1] / math.sqrt(loss_unit),
+        (1 - trust, trust),
     )
     fold_scale = min(max(fold_estimate, 0), 3 * path_mean)
     if has_path:  # A noisy path can correlate with the head more than with the labels. It is not subtracted.
@@ -349,15 +371,19 @@ def _estimate_scales(
 
 
 def _compute_posterior(
-    grid: Doubles, estimates: list[tuple[float, float | Doubles]], prior_scale: float
+    grid: Doubles,
+    estimates: list[tuple[float, float | Doubles]],
+    prior_scale: float,
+    default_shares: tuple[float, ...] = (1.0,),
 ) -> tuple[float, float]:
     """Return the posterior mean, and twice the log likelihood ratio of the best value against 0.
 
-    `grid` has evenly spaced values from 0, and then the default.
+    `grid` has evenly spaced values from 0, and then one default for each of `default_shares`.
     """
     deviances = sum_rows(np.array([(grid - mean) * (grid - mean) / variance for mean, variance in estimates]))
     weights = 1 / (grid * grid + prior_scale * prior_scale)
-    weights[-1] = (_DEFAULT_ODDS + _RANGE_ODDS * grid[-2] / prior_scale) * math.fsum(weights[:-1].tolist())
+    odds = _DEFAULT_ODDS + _RANGE_ODDS * grid[_GRID_SIZE - 1] / prior_scale
+    weights[_GRID_SIZE:] = odds * math.fsum(weights[:_GRID_SIZE].tolist()) * np.array(default_shares)
     weights *= approximate_exponential((deviances.min() - deviances) / 2)
     return compute_dot(weights, grid) / math.fsum(weights.tolist()), float(deviances[0] - deviances.min())
 

@@ -19,6 +19,7 @@ from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_train
 from mtfed.learning.optimizer import Transform, compute_encoder_step
 from mtfed.learning.path_rounds import advance_paths, plan_paths
 from mtfed.learning.schedule import (
+    compute_annealed_peak,
     compute_hashed_gain,
     compute_noise_factor,
     compute_rate,
@@ -64,7 +65,10 @@ class TrainingPhase:
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         directive = plan_workload(directive, context)
         directive = plan_paths(
-            directive, settings.tasks, code_count=count_path_codes(context.definition.features)
+            directive,
+            settings.tasks,
+            code_count=count_path_codes(context.definition.features),
+            annealing=compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate,
         )
         return replace(
             _request_label_scales(directive, context),

@@ -6,6 +6,7 @@ import torch
 from torch import Tensor
 
 from mtfed.codec.linear_paths import BIAS_INDEX, LIMIT_INDEX, WEIGHT_INDEXES
+from mtfed.data.features import RECENCY
 from mtfed.model.encoders.architectures import FIXED_FILTERS, create_filter_matrix
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
@@ -16,6 +17,7 @@ _LEVEL_DEVIATION = 2.0
 """About the standard deviation of the first filter, which is the level."""
 _SQUARE_LIMIT = 6.0
 _SQUARE_GAIN = 1.25
+_FRESHNESS_HOURS = 2.0
 
 
 @dataclass(frozen=True)
@@ -39,12 +41,15 @@ class PathInputs:
 def filter_features(encoder: Encoder, batch: Batch) -> PathInputs:
     """Return the fixed filters of a path's codes.
 
-    The last is the level's square, for a risk that rises with both high and low values.
+    The level's square is for a risk that rises with both high and low values. The freshness is for one that
+    shows in what was measured during the last hours.
     """
     batch = encoder.path_rows.select_codes(batch)
     values = batch.dense_channels @ _FILTER_MATRIX.to(batch.channels.device)
     squares = (values[:, :1] / _LEVEL_DEVIATION).square().clamp(max=_SQUARE_LIMIT)
-    return PathInputs(encoder.path_rows, batch, torch.cat([values, _SQUARE_GAIN * (squares - 1)], 1))
+    hours = (4 / batch.channels[:, RECENCY, None] - 4).expm1()
+    columns = [values, _SQUARE_GAIN * (squares - 1), (-hours.clamp(min=0) / _FRESHNESS_HOURS).exp()]
+    return PathInputs(encoder.path_rows, batch, torch.cat(columns, 1))
 
 
 def compute_path_outputs(inputs: PathInputs, rows: Tensor) -> Tensor:

@@ -23,6 +23,12 @@ class PathState(Struct, frozen=True, kw_only=True):
     curvature: Positive = 1.0
     """The expected mean curvature of the loss."""
     step_size: NonNegative = 0.0
+    residual_annealing: Fraction = 0.0
+    """In a round that trains `mtfed.learning.residual_path`, the fraction of the cycle's peak rate."""
+    residual_bound: Positive = 1.0
+    """The largest norm of a subject's term of its gradient."""
+    residual_moment: NonNegative = 0.0
+    """Its largest curvature along a step so far, relative to the expected trace of the Hessian."""
 
 
 class FinishingState(Struct, frozen=True, kw_only=True):

@@ -1,19 +1,25 @@
 """A site's sums for the linear paths in a training round, and for the heads in a finishing round."""
 
 import dataclasses
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.codec import split_head
+from mtfed.codec import Model, split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, WEIGHT_INDEXES
 from mtfed.data.dataset import Dataset
-from mtfed.learning.linear_path import FOLD_COUNT, create_fold_models, get_row_gain, list_path_fields
+from mtfed.learning.linear_path import (
+    FOLD_COUNT,
+    RESIDUAL_ROW,
+    create_fold_models,
+    get_row_gain,
+    list_path_fields,
+)
 from mtfed.model.encoders.batches import Batch, gather_features
-from mtfed.model.evaluation import stack_heads
-from mtfed.model.linear_path import filter_features
+from mtfed.model.evaluation import compute_outputs, stack_heads
+from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
 from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms, share_bound
@@ -30,6 +36,7 @@ from mtfed.model.training.subject_rows import (
 from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
 from mtfed.model.training.targets import correct_selection_bias, scale_labels
 from mtfed.model.training.validation import sample_validation_subjects
+from mtfed.protocol.finishing import PathState
 
 _PATH_BLOCK_SUBJECT_COUNT = 1024
 
@@ -46,11 +53,11 @@ def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
         dataset = context.dataset.training
         rows, factors = _draw_rows(context, dataset, states, HEAD_ROWS_PER_SUBJECT)
         paths = {name: torch.tensor(context.inputs.base.linear_paths.get(name, ())) for name in states}
-        folds = _assign_folds(context, dataset, rows)
+        folds, head_outputs = _assign_folds(context, dataset, rows), _score_heads(context, states, rows)
         for block in split_subjects(rows, _PATH_BLOCK_SUBJECT_COUNT):
             batch = gather_features(dataset.features, rows.rows[block], torch.device("cpu"))
             inputs = filter_features(context.encoder, batch)
-            for name, state in states.items():
+            for index, (name, state) in enumerate(states.items()):
                 is_drawn, targets, weights = _select_task(context, rows, name, block)
                 terms = sum_path_terms(
                     state,
@@ -58,6 +65,7 @@ def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
                     create_task_loss(directive.tasks[name]),
                     inputs=inputs,
                     rows=is_drawn.nonzero()[:, 0],
+                    head_outputs=head_outputs[block, index][is_drawn],
                     targets=targets,
                     weights=weights,
                     folds=folds[block][is_drawn],
@@ -139,6 +147,17 @@ def _draw_rows(
     return rows, factors
 
 
+def _score_heads(context: RoundContext, states: Mapping[str, PathState], rows: SubjectRows) -> Tensor:
+    """Return `[row_count, len(states)]`: the base version's head outputs, or 0 unless a residual trains."""
+    if not any(state.residual_annealing for state in states.values()):
+        return torch.zeros(len(rows.rows), len(states))
+    model, features = (
+        Model(context.inputs.base.encoder, context.inputs.base.heads),
+        context.dataset.training.features,
+    )
+    return torch.from_numpy(compute_outputs(context.encoder, model, states, features, rows=rows.rows))
+
+
 def _assign_folds(context: RoundContext, dataset: Dataset, rows: SubjectRows) -> Tensor:
     """Return each row's fold, which depends only on its subject."""
     key, subjects = derive_key(context.secret_seed, "folds"), np.unique(dataset.subject_ids[rows.rows])
@@ -187,6 +206,8 @@ def _score_rows(
                 outputs[:, index, 1:] = (
                     inputs.multiply_weights(model[:, WEIGHT_INDEXES]) + model[:, BIAS_INDEX]
                 )
+                residual = torch.tensor(base.linear_paths[names[index]][RESIDUAL_ROW, None])
+                outputs[:, index, :1] += compute_path_outputs(inputs, residual)
         return outputs.flatten(1)
 
     outputs = map_subject_rows(

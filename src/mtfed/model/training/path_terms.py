@@ -15,10 +15,13 @@ from mtfed.learning.linear_path import (
     FOLD_COUNT,
     FOLD_ROWS,
     NORM_ROUND,
+    RESIDUAL_DIRECTION_ROW,
+    RESIDUAL_ROW,
     get_gradient_bound,
     get_moment_unit,
 )
-from mtfed.model.linear_path import PathInputs
+from mtfed.learning.residual_path import MOMENT_BOUND
+from mtfed.model.linear_path import PathInputs, compute_path_outputs
 from mtfed.model.losses import TaskLoss
 from mtfed.model.training.subject_sums import sum_bounded_terms
 from mtfed.protocol.finishing import PathState
@@ -27,7 +30,13 @@ from mtfed.tasks.statistics import BIAS_INPUT, Doubles
 
 
 def get_path_bounds(state: PathState) -> dict[str, float]:
-    return {"path_moment": 1.0, "path_center": CENTER_BOUND, "path_gradient": get_gradient_bound(state)}
+    return {
+        "path_moment": 1.0,
+        "residual_moment": MOMENT_BOUND,
+        "path_center": CENTER_BOUND,
+        "path_gradient": get_gradient_bound(state),
+        "residual_gradient": state.residual_bound,
+    }
 
 
 def compute_fold_outputs(path: Tensor, inputs: PathInputs) -> Tensor:
@@ -44,6 +53,7 @@ def sum_path_terms(
     *,
     inputs: PathInputs,
     rows: Tensor,
+    head_outputs: Tensor,
     targets: Tensor,
     weights: Tensor,
     folds: Tensor,
@@ -56,8 +66,8 @@ def sum_path_terms(
     """
     batch, weights, bounds = inputs.batch, weights[:, None], get_path_bounds(state)
 
-    def sum_moments(terms: Tensor) -> Doubles:
-        return sum_bounded_terms(terms.numpy(), subject_indexes, bounds["path_moment"])
+    def sum_moments(terms: Tensor, field: str = "path_moment") -> Doubles:
+        return sum_bounded_terms(terms.numpy(), subject_indexes, bounds[field])
 
     def sum_inputs(factors: Tensor, shift: Tensor, field: str) -> Doubles:
         """Sum the outer products of `factors` and the scaled inputs, to which `shift` is added."""
@@ -85,10 +95,19 @@ def sum_path_terms(
     errors = loss.compute_gradients(outputs, targets[:, None]) * (folds[:, None] != torch.arange(FOLD_COUNT))
     squares = (projections / state.input_norm).square() / get_moment_unit(batch.code_count)
     shift = functional.pad(-path[CENTER_ROW, WEIGHT_INDEXES] / state.input_norm, (0, 1), value=BIAS_INPUT)
-    return {
+    sums = {
         "path_moment": sum_moments(weights * squares),
         "path_gradient": sum_inputs(row_gain * weights * errors, shift, "path_gradient"),
     }
+    if state.residual_annealing:
+        outputs = head_outputs[:, None] + compute_path_outputs(inputs, path[RESIDUAL_ROW, None])[rows]
+        errors = loss.compute_gradients(outputs, targets[:, None])
+        sums["residual_gradient"] = sum_inputs(row_gain * weights * errors, shift[:-1], "residual_gradient")
+        direction = path[RESIDUAL_DIRECTION_ROW, None, WEIGHT_INDEXES]
+        projections = inputs.multiply_weights(direction)[rows] / state.input_norm + direction @ shift[:-1]
+        moments = weights * loss.compute_curvatures(outputs) / state.curvature * projections.square()
+        sums["residual_moment"] = sum_moments(moments, "residual_moment")
+    return sums
 
 
 @compile_inexact_kernel
