@@ -417,6 +417,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Under a budget, a task that started with few labels never joined](task-counted-too-early.md)
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
+- [The test suite: two races, and 20 minutes](test-suite-time-and-races.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
 - [`rotate-token` voided invitations of its own directory](token-rotation-voided-own-invitations.md)
 - [The trial round let a failing site return, and kept a working one out](trial-round-misjudged.md)
