@@ -105,4 +105,22 @@ matrices. One kernel from the events to the input layer would remove most of it,
 
 The 14 s are the heads' sample of 260,000 rows (8 s), their terms (1.4 s), validation (1.6 s), drawing (0.6 s) and the local steps (0.7 s), as shares of a profile. The bound is about 3 s.
 `thread_count` divides the first, and the row budget shortens it at continuous pace. Preparing the trainer for 47 million rows takes 18 s.
-These rounds had no linear path. Its terms are still dense, and took 38% of a round in a run with a million stays at one site.
+These rounds had no linear path.
+
+## A path's terms
+
+A row's gradient had 7,395 values, of which about 900 come from its entries. The rest is the center, which is the same vector in every row. So a subject's norm follows from its entries and two
+inner products with the center, and the center is added once to the sum. With 5 paths and 20,000 stays, the sums take 1.9 to 2.2 CPU seconds in place of 4.8 to 5.8 (two rounds each). About 1 s of that draws the rows and computes their features.
+
+## The tail under a privacy budget
+
+A row's terms for the input layer and for the tail share one bound, so the tail costs no budget. Most of its codes are far below the noise: with 100,000 subjects, the thousandth code's gradient is about 3% of it (calculated).
+
+| Step of the tail | Result on a label that depends only on the tail, where a constant's squared error is 1 and the best .25 |
+|---|---|
+| That of the input layer, in the blocks of 16 rows that exceed the noise | .73 after 8 rounds: too slow |
+| Each such block normalized, times 15; 50; 150 | .44; .58; .59 after 14 rounds. A common code oscillates |
+| Times 10, and zeros elsewhere | Nothing in masked rounds, which cleared every tensor but the input layer. The key holders also took such an update for one that covers all tensors |
+| **Times 10, and 1 elsewhere** | A correlation of .5 from round 5 on, at 5 masked sites of 1,500 subjects |
+
+The steady noise keeps the sum's range and the trust region's median as they were. On a label without a tail, the squared error was .484 against .480 (one run each, with other noise).
