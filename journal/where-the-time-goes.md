@@ -48,6 +48,24 @@ The round is within twice its limit, but that limit is above the goal of 5.5 s. 
 2. **The tail of 2.7 s.** The row budget did not make the sites end together.
 3. **Requests**, 1.2 s of waiting for replies at 1 Mbps.
 
+## 240 sites at 611766f0
+
+The same setup, with the new cohort `hospital` 302, after smaller steps and updates, one poll for the step and the assignment, 8-bit training, and a row budget that counts all work.
+All 14 tasks were at target from version 10, after **83 s**; versions 6 to 12 and 20 were scored. The median round took **7.8 s** in the first 12 rounds, against a limit of 3.1 s
+(calculated as above: 0.7 s for 82 kB down, 0.3 s of training, 1.8 s for 212 kB up, 0.3 s to commit). The limit for 10 rounds is 31 s.
+
+| Seconds since the previous commit, in the median round | Half of the sites | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Step downloaded | 1.2 | 1.4 | 1.7 | 0.3 |
+| Trained | 2.4 | 3.7 | 5.5 | 1.8 |
+| Receipt received | 4.7 | 5.6 | 6.7 | 1.1 |
+| Committed | | | 7.9 | |
+
+Until the 90%, sites at 1 Mbps computed for 25% of the time, were on the disk for 1%, sent for 27%, received for 12%, waited for a reply for 24% and for other sites for 11%.
+Their median and slowest 1% were 1.3 and 2.8 s for the download, 1.2 and 5.2 s for the training, and 2.3 and 3.8 s for the upload.
+The last site was an ordinary one at 1 Mbps on a slower core in 6 of the 12 rounds, had more work in 4, and had a slow transfer in 2.
+The two regressions and `septic_shock` set the number of rounds: at version 8 the other 11 tasks were .010 to .039 above their targets.
+
 ## 10 million stays
 
 The question for separate machines: with 240 sites, 10 million stays and 50,000 codes, which need 130 GB of disk and 500 GB of memory, does every task come within .02 of
