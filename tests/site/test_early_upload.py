@@ -1,5 +1,6 @@
 """A site on a slow link sends its encoder's segment before its update is complete."""
 
+import asyncio
 import dataclasses
 from types import SimpleNamespace
 
@@ -13,11 +14,12 @@ from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
 from mtfed.simulation.network.shaper import run_link_shaper
 from mtfed.simulation.synthetic.synthesis import synthesize_cohort
+from mtfed.site.client import connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.egress_log import read_records
 from mtfed.site.link import LinkEstimator
 from mtfed.site.records import RequestRecord
-from mtfed.site.rounds.early_upload import EarlyUpload
+from mtfed.site.rounds.early_upload import EarlyUpload, send_prefix
 from mtfed.updates.assignments import create_assignment
 from tests.cluster.test_absent_sites import list_contributors
 from tests.learning.cohort import Cohort
@@ -81,3 +83,15 @@ async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, sma
 
 def measure_size(directory):
     return sum(path.stat().st_size for path in directory.rglob("*.parquet"))
+
+
+async def test_a_site_leaves_a_replica_that_does_not_answer_its_prefix(start_federation):
+    federation = await start_federation()
+    state = await federation.enroll_site()
+    federation.proxy.intercept = lambda exchange, forward: (
+        asyncio.Event().wait() if exchange.path == site_api.UPLOAD_PREFIX.path else forward()
+    )
+    async with connect_site(state) as client:
+        silent_url, client.timeout_seconds = client.url, 0.1
+        assert await send_prefix(client, 1, b"prefix") is None
+        assert client.url != silent_url

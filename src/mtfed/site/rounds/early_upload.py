@@ -5,7 +5,6 @@ So a prefix that is lost or unused costs only time. See journal/fast-round.md.
 """
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -16,7 +15,7 @@ from mtfed.protocol.base import decode
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment, Update
-from mtfed.site.client import SiteClient
+from mtfed.site.client import SiteClient, is_timeout
 from mtfed.site.rounds.training import SiteTrainer
 from mtfed.updates.encoding import TrainingResult
 
@@ -99,13 +98,16 @@ async def send_prefix(
     url, start_time = client.url, time.monotonic()
     request = site_api.PrefixRequest(round_number=round_number, data=prefix)
     timeout_seconds = client.timeout_seconds + 2 * client.link.get_transfer_seconds(len(prefix))
-    with contextlib.suppress(MtfedError):
+    try:
         check_permission()
         await client.egress.call_endpoint(
             url, site_api.UPLOAD_PREFIX, request, timeout_seconds=timeout_seconds
         )
-        seconds = time.monotonic() - start_time
-        client.link.add_sample(len(prefix), seconds)
-        await asyncio.sleep(client.link.get_minimum_seconds(len(prefix)) - seconds)
-        return url
-    return None
+    except MtfedError as error:
+        if is_timeout(error):  # Otherwise the update would wait for the same silent replica.
+            await client.leave_replica(url, error)
+        return None
+    seconds = time.monotonic() - start_time
+    client.link.add_sample(len(prefix), seconds)
+    await asyncio.sleep(client.link.get_minimum_seconds(len(prefix)) - seconds)
+    return url
