@@ -20,6 +20,8 @@ _INGEST_TIMEOUT_SECONDS = 60.0
 _MAXIMUM_ATTEMPT_COUNT = 5
 """Bounds the returns to a replica without progress there, the probes of each, and the digest mismatches."""
 _RETURN_TIMEOUT_SECONDS = 2.5
+_RESENT_SIZE = 300_000
+"""At 1 Mbps, sending this again takes less time than the probe of a silent replica."""
 
 
 async def upload_update(
@@ -135,7 +137,8 @@ class _Upload:
 
     async def _can_return_to(self, url: str, start_time: float) -> bool:
         """Whether `url` answers, not much slower than the replica that was asked at `start_time`."""
-        if self._return_counts[url] >= _MAXIMUM_ATTEMPT_COUNT:
+        is_resent = len(self._payload) <= _RESENT_SIZE and not self._highest_offsets[url]
+        if is_resent or self._return_counts[url] >= _MAXIMUM_ATTEMPT_COUNT:
             return False
         self._return_counts[url] += 1
         timeout_seconds = _RETURN_TIMEOUT_SECONDS + 2 * (time.monotonic() - start_time)
