@@ -102,6 +102,15 @@ The model's 160 MB were written in every round, and the next version waited for 
 Every healthy 1 Mbps site was in every round. No run had an overload, or a change of the leader without the kill, which added 0.7 to 2.3 s between the seal and the commit.
 **Round 1 took 12.5 s in every run.** Four sites went silent in it, which is above 1%, and no site counts as slow for 13 s after the replicas' start. In the later build the key holders' answers took up to 1.6 s, against 0.5 s. That did not recur on a later commit, and I did not find the cause.
 
+| The leader's loss among 120 emulated sites, whose rounds take 4.2 s. Once each, on a busy machine | Added seconds |
+|---|---|
+| Killed after storing a plan; during the uploads; before its commit; after it | 1.6; 2.6; 1.2; 0.3 |
+| Suspended at the seal | 6.2 |
+| Suspended during the uploads | 9.1 in two rounds; 12 in three others before the last change below |
+
+No site missed a round. A suspended replica costs an upload 4 s until it is overdue and 4 s for a probe. Leaving a replica whose prefix times out gained nothing measurable. Not probing it again for a small update gained 2.9 s.
+Shorter timeouts would abort uploads on a link that has only become slower ([site-transfers](site-transfers.md)).
+
 **The limit** on `hospital` is 0.8 s for 97 kB down, 1.8 s for 212 kB up, 0.1 s for round trips, and 0.4 s for the shortest local steps: 3.1 s, and 3.5 s with the hashes of the model at a replica and a site (calculated). With 240 real sites a round took 7.5 s.
 Of the rest, 1.5 s or more are small sites on slow cores that are already at the smallest batch, 0.8 s pass between the seal and the commit, and 0.3 s until the next opening.
 
