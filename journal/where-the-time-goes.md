@@ -87,7 +87,7 @@ At 1 Mbps, the download took 1.4 s at the median and 1.5 s in the slowest 1%, an
 
 - **The last site had more work in all 12 rounds**, with 150,000 to 383,000 labels. A profile of one showed 81% of its time in scoring its validation subjects, 7% in the heads' statistics, and only 4% in the local steps. Since then, 1a0ca171 has reduced the validation sample.
 - The first finishing round took 108 s, for the same reason. 8ae61013 has reduced its sample.
-- The slowest large site was left out of about half of the rounds as a straggler. 8c14a2f0 waits for it.
+- Three large sites were left out of many rounds, by a cap on the time that a large site is allowed. 8c14a2f0 waits for them.
 - The largest site needed 5.3 GB. It took 10 minutes to synthesize and load its data, mostly on one core.
 
 The baseline is LightGBM with 6 leaves on the pooled rows, at most about 400,000 a task. That is 5% of the five common tasks' stays, and all training rows of the others. It took 58,000 CPU-seconds. Both regressions stopped at its limit of 5,000 trees, so they could be higher.
