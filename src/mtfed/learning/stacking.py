@@ -234,6 +234,7 @@ def advance_finishing(
         count, *subject_counts, subject_variance=dispersion * mean_curvature / noise_scale / noise_scale
     )
     events_per_code = max(event_count, 1) * math.sqrt(max(head.row_ratio, 1)) / code_count
+    exact_event_count = event_count * subject_counts[0] / max(sum(subject_counts), 1)
     scales, fold_scale, evidence = _estimate_scales(
         measurement,
         factor,
@@ -243,7 +244,7 @@ def advance_finishing(
         noise_variance=noise_scale * noise_scale,
         loss_unit=mean_curvature / dispersion if task_type.is_continuous else mean_curvature,
         memorization=task_weight * min(1 / _MEMORIZING_WEIGHT, _MEMORIZING_EVENTS_PER_CODE / events_per_code),
-        trust_odds=_compute_trust_odds(task_type, head, event_count, code_count, mean_curvature),
+        trust_odds=_compute_trust_odds(task_type, head, exact_event_count, code_count, mean_curvature),
     )
     if not task_type.is_continuous:
         previous = multiply_arrays(factor.T, np.array(state.coefficients))[1:]
