@@ -1,5 +1,6 @@
 """Forwarding each update's envelope to the round's key holders, while the updates arrive."""
 
+import itertools
 import time
 from dataclasses import dataclass
 
@@ -43,9 +44,9 @@ class EnvelopeRelay:
             await view.wait_for_change(view.revision, remaining_seconds)
         self._require_unfinished(request.round_number)
         receipts, end = list(view.receipts.values()), request.known_count + self._get_batch_length()
-        is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
-        index = terms.holder_ids.index(site_id)
+        is_sealed, index = view.round.state is RoundState.SEALED, terms.holder_ids.index(site_id)
         envelopes = await self._read_envelopes(plan, receipts[request.known_count : end], index)
+        is_complete = is_sealed and request.known_count + len(envelopes) >= len(receipts)
         return EnvelopesResponse(
             envelopes=tuple(envelopes),
             sealed_set_hash=hash_sealed_set(item.digest for item in receipts) if is_complete else None,
@@ -65,8 +66,10 @@ class EnvelopeRelay:
             raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
 
     async def _read_envelopes(self, plan: RoundPlan, receipts: list[Receipt], index: int) -> list[Envelope]:
+        """Return those of the first `receipts` that are collected, so that the key holder never idles."""
         try:
-            envelopes = (await self._collector.collect_updates(plan, receipts)).envelopes
+            collection = await self._collector.collect_updates(plan, receipts[: _BATCH_LENGTH_LIMITS[0]])
         except RoundRefusedError as error:  # The leader finds that too, once the round is sealed.
             raise UnavailableError(str(error)) from error
-        return [envelopes[receipt.site_id].select_envelope(receipt, index) for receipt in receipts]
+        collected = itertools.takewhile(lambda receipt: receipt.site_id in collection.envelopes, receipts)
+        return [collection.envelopes[item.site_id].select_envelope(item, index) for item in collected]
