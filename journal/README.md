@@ -106,6 +106,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [key-holder-regions](key-holder-regions.md) | Key holders in different regions |
 | | [manifest-header](manifest-header.md) | A manifest's header, and proofs |
 | | [partial-sums](partial-sums.md) | Updates on a majority, and partial sums |
+| | [many-sites-profile](many-sites-profile.md) | Where a round of 2,000 and 5,000 sites spends its time |
 | | [worker-processes](worker-processes.md) | Worker processes and admission control |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
