@@ -77,3 +77,18 @@ def test_a_mean_over_rounds_does_not_remove_a_sites_noise(tmp_path):
     )
     remaining_fraction = np.square(differences.mean(0)).mean() / np.square(differences).mean()
     assert 0.25 < remaining_fraction < 0.85
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only a privacy budget clips each subject")
+def test_the_encoders_noise_covers_one_subject_as_that_of_a_tasks_sums_does(tmp_path):
+    """Those have noise of twice the largest norm by which a subject changes them."""
+    rows = create_rows(300, LABELS, seed=0)
+    federation = create_federation(tmp_path, {"days": REGRESSION}, [rows, create_rows(300, LABELS, seed=1)])
+    for _ in range(3):
+        federation.run_round()
+    plan, next_plan = federation.open_round(), federation.open_round()
+    delta = compute_delta(federation, plan)
+    noise_scale = (compute_delta(federation, next_plan) - delta).std() / 2**0.5
+    rows.features[0] *= -1
+    federation.set_dataset("site-00", split_subjects(rows))
+    assert np.linalg.norm(compute_delta(federation, plan) - delta) < noise_scale / 2

@@ -11,6 +11,7 @@ from mtfed.protocol.label_checks import LabelCheck, LabelReference
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.tasks import create_task_type
+from tests.learning import linear_sites
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 FAULTY_ID = "site-0"
@@ -146,3 +147,21 @@ def test_one_subject_adds_one_count_to_each_table_under_a_budget(sites, tmp_path
         for subject_id in range(-1, 30)
     ]
     assert np.all(np.abs(tables[0] - tables[1:]).sum(2) == 1)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the withheld labels are worth more than that")
+def test_inverted_labels_at_one_site_cost_little_if_the_task_has_few_labels(tmp_path, monkeypatch):
+    """The site has 32% of 550 labels, which are the sum of 120 codes."""
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 120)
+    labels = {"days": lambda values, generator: values.sum(1) / 11}
+    counts, skills = (175, 125, 125, 125), []
+    holdout = linear_sites.create_rows(3000, labels, seed=1000)
+    for sign in (1, -1):
+        datasets = [linear_sites.create_rows(count, labels, seed=seed) for seed, count in enumerate(counts)]
+        datasets[0].labels["days"] *= sign
+        federation = linear_sites.create_federation(tmp_path, {"days": linear_sites.REGRESSION}, datasets)
+        linear_sites.finish_cycle(federation)
+        federation.run_round()  # A challenger follows a cycle that has trained on the inverted labels.
+        linear_sites.finish_cycle(federation)
+        skills.append(linear_sites.compute_skill(federation, "days", holdout))
+    assert skills[1] > skills[0] - 0.02, skills
