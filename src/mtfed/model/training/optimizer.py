@@ -20,7 +20,7 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
 from mtfed.model.training.heads import MAXIMUM_ERROR_RATIO
-from mtfed.model.training.white_noise import NoiseKeys, randomize_noise
+from mtfed.model.training.white_noise import NoiseKeys, randomize_longest_axis
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
@@ -171,7 +171,7 @@ class _TensorOptimizer:
         self._preconditioner.scale_inputs(noise)
         self._preconditioner.whiten_inputs(noise)
         delta = self.coefficients if keeps_zeros else torch.ones_like(noise)
-        noise = randomize_noise(noise, delta, keys, input_axis=self._input_axis)
+        randomize_longest_axis(noise, delta, keys, input_axis=self._input_axis)
         self._preconditioner.whiten_inputs(noise)
         self._preconditioner.scale_inputs(noise)
         return self._rate * noise

@@ -29,30 +29,26 @@ class NoiseKeys:
         )
 
 
-def randomize_noise(noise: Tensor, delta: Tensor, keys: NoiseKeys, *, input_axis: int | None) -> Tensor:
-    """Return normal noise with the size of `noise`, which is white along one axis and like it in the others.
+def randomize_longest_axis(noise: Tensor, delta: Tensor, keys: NoiseKeys, *, input_axis: int | None) -> None:
+    """Replace the slices along that axis by independent normal ones with their second moment.
 
-    That is the longest axis for the fresh part, and the `input_axis` of a matrix for the persistent part. A
-    slice that is zero in `delta`, such as an embedding's padding row, stays zero.
+    A slice that is zero in `delta`, such as an embedding's padding row, stays zero.
     """
-    longest_axis, fraction = int(np.argmax((*noise.shape, 1))), keys.persistent_fraction
-    fresh = _randomize_axis(noise, delta, longest_axis, keys.fresh_key, is_aligned=False)
-    axis = longest_axis if input_axis is None else input_axis
-    persistent = _randomize_axis(noise, delta, axis, keys.persistent_key, is_aligned=True)
-    return fresh.mul_(math.sqrt(1 - fraction)).add_(persistent, alpha=math.sqrt(fraction))
-
-
-def _randomize_axis(noise: Tensor, delta: Tensor, axis: int, key: bytes, *, is_aligned: bool) -> Tensor:
-    """Return independent normal slices along `axis`, with the second moment of those of `noise`."""
+    axis = int(np.argmax((*noise.shape, 1)))
     slices, delta = (tensor.unsqueeze(-1).movedim(axis, 0) for tensor in (noise, delta))
     rows, is_trained = slices.reshape(len(slices), -1), delta.reshape(len(slices), -1).any(1, keepdim=True)
     sketch = torch.randn(_RANK, len(rows), device=rows.device) @ rows
-    if is_aligned:
-        sketch = _align_sketch(sketch, _draw_matrix(derive_key(key, "basis"), rows.shape[1]))
-    weights = (
-        _draw_matrix(key, len(rows)).to(rows) * is_trained / (_RANK * is_trained.sum().clamp(min=1)).sqrt()
-    )
-    return (weights @ sketch).view(slices.shape).movedim(0, axis).reshape(noise.shape)
+    basis = _draw_matrix(derive_key(keys.persistent_key, "basis"), rows.shape[1])
+    if input_axis in (None, axis):
+        persistent_sketch = _align_sketch(sketch, basis)
+    else:  # The second moment of a few rows' inputs differs from round to round, so only its trace is kept.
+        persistent_sketch = basis.T.to(sketch) * sketch.square().mean().sqrt()
+    values = [
+        math.sqrt(1 - keys.persistent_fraction) * _draw_matrix(keys.fresh_key, len(rows)),
+        math.sqrt(keys.persistent_fraction) * _draw_matrix(keys.persistent_key, len(rows)),
+    ]
+    weights = torch.cat(values, dim=1).to(rows) * is_trained / (_RANK * is_trained.sum().clamp(min=1)).sqrt()
+    slices.copy_((weights @ torch.cat([sketch, persistent_sketch])).view(slices.shape))
 
 
 def _align_sketch(sketch: Tensor, basis: Tensor) -> Tensor:
