@@ -27,6 +27,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [learner-interface](learner-interface.md) | The learner behind an interface |
 | | [task-types-and-one-trainer](task-types-and-one-trainer.md) | One trainer, task types without PyTorch, and heads with several outputs |
 | | [challenger-cycles](challenger-cycles.md) | Later cycles as challengers |
+| | [distilled-restarts](distilled-restarts.md) | A restart that reveals little more about the same subjects |
+| | [absent-site-moved-the-mean](absent-site-moved-the-mean.md) | A head's bias while a site with many positives is away |
 | | [early-promotion](early-promotion.md) | Serving a challenger that is clearly ahead |
 | | [budget-fits-the-cycle](budget-fits-the-cycle.md) | Spreading a privacy budget over a cycle |
 | | [several-outputs](several-outputs.md) | Multiclass, ordinal and time-to-event tasks |
@@ -40,6 +42,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [sparse-input-layer](sparse-input-layer.md) | 50,000 codes, and a round at a large site |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
+| | [persistent-noise](persistent-noise.md) | Noise that an observer cannot average over the rounds |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |

@@ -61,4 +61,4 @@ A path is trained only for a task with few events or in a small federation, and 
 
 If a site with half of the positives misses the last six training rounds and the finishing rounds, the bias fits the other sites, and the mean risk over all is .55 of the observed one until the site's return starts a cycle.
 One attempt kept the mean error of the absence's first round as the bias's target, while the delivered subjects stayed below the fitted ones. That gave .83. But that error is also the encoder's drift: when an ordinary site left
-after round 3, 6 or 9, the ratio ended at 1.48, .59 and .79, against .98, .97 and .86. Masked sums cannot tell the two apart, so it was not kept. The commit "Try keeping an absent site's mean error" has it.
+after round 3, 6 or 9, the ratio ended at 1.48, .59 and .79, against .98, .97 and .86. Masked sums cannot tell the two apart, so it was not kept. The commit "Try keeping an absent site's mean error" has it. [A later design](absent-site-moved-the-mean.md) tells them apart by the squared error.
