@@ -366,4 +366,4 @@ planned, but a run took 40 minutes.
 - The attempted fix removes about 40% of the difference for .010 of the rare task's AUROC, and was not adopted. On 12 natural sites the present noise already
   costs .010, so three times as much would probably keep small federations from ever promoting a challenger. That was not measured.
 - A model that is trained again to the same quality has to read the same subjects again. What remains to try is to restart less often: only when
-  most subjects are new, or a migration or a correction needs it.
+  most subjects are new, or a migration or a correction needs it. [distilled-restarts](distilled-restarts.md) and [persistent-noise](persistent-noise.md) took other ways.

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.directive import get_directive
+from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
     REGRESSION,
     create_federation,
@@ -92,3 +93,18 @@ def test_the_encoders_noise_covers_one_subject_as_that_of_a_tasks_sums_does(tmp_
     rows.features[0] *= -1
     federation.set_dataset("site-00", split_subjects(rows))
     assert np.linalg.norm(compute_delta(federation, plan) - delta) < noise_scale / 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a revision does not say what has changed")
+def test_a_cycle_after_revised_features_relies_less_on_the_unchanged_labels(tmp_path):
+    datasets = [create_rows(200, LABELS, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    rows = create_rows(200, LABELS, seed=0)
+    rows.features[:, 7] = 0
+    federation.set_dataset("site-00", split_subjects(rows))
+    federation.run_round()
+    cycle = get_directive(federation.open_round()).cycle
+    if cycle.reason is not CycleReason.SHIFT:
+        pytest.fail(f"the cycle's reason is {cycle.reason}, expected {CycleReason.SHIFT}")
+    assert cycle.label_weights.get("days", 1) < 0.7
