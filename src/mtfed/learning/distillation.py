@@ -18,7 +18,7 @@ def compute_label_weights(state: LearnerState, cycle: Cycle, context: PlanningCo
     """Return the `label_weights` of `cycle`, which follows that of `state`.
 
     A task's squared weight is the fraction of its subjects that have come or gone. A task is omitted, and so
-    trains on its labels alone, unless the served head has been fitted to them.
+    trains on its labels alone, unless the served head has been fitted to them and has evidence.
     """
     previous = state.cycle
     if previous is None or cycle.reason is CycleReason.SETTINGS:
@@ -31,7 +31,7 @@ def compute_label_weights(state: LearnerState, cycle: Cycle, context: PlanningCo
     weights = {}
     for task, count in cycle.label_counts.items():
         head = context.base.heads.get(task)
-        if head and head.changed_version and task not in unfitted_tasks:
+        if head and head.changed_version and not head.lacks_evidence and task not in unfitted_tasks:
             minimum = previous.label_weights.get(task, 1) if is_abandoned else MINIMUM_LABEL_WEIGHT
             weights[task] = max(math.sqrt(abs(1 - known_counts.get(task, 0) / count)), minimum)
     return {task: weight for task, weight in weights.items() if weight < 1}

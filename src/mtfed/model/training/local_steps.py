@@ -141,7 +141,7 @@ def _train_encoder(
         if minimum
         else scale_labels(context, context.dataset.training.labels, rows)
     )
-    targets = mix_incumbent_predictions(context, targets, rows)
+    targets = mix_incumbent_predictions(context, targets, batches.sample)
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
     )

@@ -9,12 +9,16 @@ from torch import Tensor
 
 from mtfed.codec import Vector, split_head
 from mtfed.data.dataset import Dataset
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, Sample
 from mtfed.protocol.learning import TaskSettings
+
+_ERROR_RATIO_RANGE = (1.25, 1.75)
+"""Over this range of its squared error relative to a constant's, an incumbent's weight falls to 0."""
 
 
 def scale_labels(context: RoundContext, labels: Mapping[str, Vector], rows: Rows) -> Tensor:
@@ -74,20 +78,32 @@ def compute_encoder_targets(context: RoundContext, sample: Sample, embeddings: T
     return targets
 
 
-def mix_incumbent_predictions(context: RoundContext, targets: Tensor, rows: Rows) -> Tensor:
-    """Return the `targets` of `rows`, each moved toward the incumbent's prediction by `label_weights`."""
+def mix_incumbent_predictions(context: RoundContext, targets: Tensor, sample: Sample) -> Tensor:
+    """Return the `targets` of `sample`, each moved toward the incumbent's prediction by `label_weights`."""
     directive, incumbent = context.directive, context.inputs.incumbent
     names = [name for name in directive.label_weights if name in directive.loss_weights]
     if incumbent is None or not names:
         return targets
-    unique_rows, indexes = np.unique(rows, return_inverse=True)
+    unique_rows, indexes = np.unique(sample.rows, return_inverse=True)
     outputs = compute_outputs(context.encoder, incumbent, names, context.features, rows=unique_rows)
     targets = targets.clone()
     for name, values in zip(names, torch.from_numpy(outputs[indexes]).T, strict=True):
-        column = targets[:, list(directive.loss_weights).index(name)]
+        index = list(directive.loss_weights).index(name)
         means = create_task_loss(directive.tasks[name]).compute_means(values)
-        column.lerp_(means.where(means.isfinite(), column), 1 - directive.label_weights[name])
+        squared_error = directive.squared_errors.get(name, DEFAULT_SQUARED_ERROR)
+        weights = torch.from_numpy(sample.weights[:, index])
+        if trust := _compute_trust(means, targets[:, index], weights, squared_error):
+            targets[:, index].lerp_(means, trust * (1 - directive.label_weights[name]))
     return targets
+
+
+def _compute_trust(means: Tensor, targets: Tensor, weights: Tensor, squared_error: float) -> float:
+    """Return 1, or less if `means` are far worse than both a constant and the task's `squared_error`."""
+    weights = weights / weights.sum()
+    variance = float(weights @ (targets - weights @ targets).square())
+    ratio = float(weights @ (means - targets).square()) / max(variance, squared_error)
+    trusted, diverged = _ERROR_RATIO_RANGE
+    return min((diverged - ratio) / (diverged - trusted), 1.0) if ratio < diverged else 0.0
 
 
 def _iterate_tasks(
