@@ -65,6 +65,7 @@ def test_a_restart_learns_from_the_labels_as_far_as_its_subjects_are_new(
     assert cycle.label_weights == {"days": pytest.approx(label_weight, abs=0.01)}
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each round has new noise")
 def test_a_mean_over_rounds_does_not_remove_a_sites_noise(tmp_path):
     """The noise is raised until it is most of the delta. Both sites have the same rows."""
     federation = create_federation(tmp_path, {"days": REGRESSION}, [create_rows(300, LABELS, seed=0)] * 2)
@@ -72,12 +73,12 @@ def test_a_mean_over_rounds_does_not_remove_a_sites_noise(tmp_path):
         federation.run_round()
     settings = federation.manifest.settings
     federation.apply_settings(replace(settings, training=replace(settings.training, encoder_noise=100.0)))
-    plans = [federation.open_round() for _ in range(40)]
+    plans = [federation.open_round() for _ in range(20)]
     differences = np.array(
         [compute_delta(federation, plan) - compute_delta(federation, plan, "site-01") for plan in plans]
     )
     remaining_fraction = np.square(differences.mean(0)).mean() / np.square(differences).mean()
-    assert 0.25 < remaining_fraction < 0.85
+    assert remaining_fraction > 0.25
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="only a privacy budget clips each subject")

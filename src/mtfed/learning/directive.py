@@ -25,7 +25,6 @@ class Directive(Struct, frozen=True, kw_only=True):
     """Each task's weight in the encoder's loss."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """As in `TrainingDirective`, if every site adds its part of the noise."""
-    persistent_noise_fraction: Fraction = 0.0
     event_counts: dict[Name, NonNegative] = {}
     """For each task that has labels: about its positives, if they are rare."""
     rate: Fraction = 1.0

@@ -27,8 +27,6 @@ RESTART_PEAK_RATE = 0.25
 FINE_TUNING_PEAK_RATE = 0.1
 """The peak of a cycle that starts from pretrained weights."""
 MINIMUM_HEAD_RATE = 0.05
-PERSISTENT_NOISE_FACTOR = 1.0
-"""The multiple of `compute_noise_variances` that all rounds share. See journal/persistent-noise.md."""
 
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _HALF_RATE_AGE_RANGE = (6, 12.5)
@@ -134,7 +132,7 @@ def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
 
 
 def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float) -> float:
-    """Return the multiple of `compute_noise_variances` that is new in the round on `base_version`.
+    """Return the multiple of `compute_noise_variances` that the round on `base_version` has.
 
     It is the inverse of the rate. As the rate falls, the sums drift too little to hide an absent site, and
     noise hardly moves the model.

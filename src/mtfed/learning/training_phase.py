@@ -19,7 +19,6 @@ from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_train
 from mtfed.learning.optimizer import Transform, compute_encoder_step
 from mtfed.learning.path_rounds import advance_paths, plan_paths
 from mtfed.learning.schedule import (
-    PERSISTENT_NOISE_FACTOR,
     compute_annealed_peak,
     compute_hashed_gain,
     compute_noise_factor,
@@ -62,7 +61,7 @@ class TrainingPhase:
             return None
         rate = compute_rate(cycle, base.version, event_count)
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
-        noise_factor = compute_noise_factor(cycle, base.version, event_count) + PERSISTENT_NOISE_FACTOR
+        noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         directive = plan_workload(directive, context)
         directive = plan_paths(
@@ -75,9 +74,8 @@ class TrainingPhase:
             _request_label_scales(directive, context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
-                context.capped_totals, directive.event_counts, state, noise_strength * noise_factor
+                context.capped_totals, directive.event_counts, state, noise_strength
             ),
-            persistent_noise_fraction=PERSISTENT_NOISE_FACTOR / noise_factor,
             rate=rate,
             weight_decay=compute_weight_decay(
                 settings.aggregation,
@@ -97,7 +95,6 @@ class TrainingPhase:
                 directive.training, step_count=state.step_factor * directive.training.step_count
             ),
             task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
-            persistent_noise_fraction=get_directive(plan).persistent_noise_fraction,
             label_weights={
                 task: weight
                 for task, weight in get_directive(plan).cycle.label_weights.items()

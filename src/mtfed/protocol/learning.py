@@ -162,8 +162,6 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The round's share of what remains of a privacy budget that is to last until the cycle's end."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
-    persistent_noise_fraction: Fraction = 0.0
-    """The part of those variances that the site draws alike in every round."""
     label_weights: dict[Name, Fraction] = {}
     """The label's weight in a target of the local steps. The incumbent's prediction has the rest."""
     capped_counts: dict[Name, PositiveCount] = {}

@@ -294,7 +294,6 @@ def _encode_query(inputs: LocalRound) -> bytes:
         noise_site_counts={},
         budget_only_tasks=(),
         encoder_noise_variances={},
-        persistent_noise_fraction=0.0,
         capped_counts={},
         budget_share=1.0,
         is_last_round_unread=False,

@@ -10,7 +10,6 @@ from torch import Tensor
 
 from mtfed.codec import Vector
 from mtfed.codec.subspace import reduce_layout
-from mtfed.model.noise import derive_key
 from mtfed.model.training.anchors import AnchorLoss
 from mtfed.model.training.head_statistics import (
     EmbeddingCache,
@@ -27,7 +26,6 @@ from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget, RowLimit
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, mix_incumbent_predictions, scale_labels
 from mtfed.model.training.validation import count_validation_rows
-from mtfed.model.training.white_noise import NoiseKeys
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
 from mtfed.runtime.allocator import release_free_memory
@@ -172,12 +170,7 @@ def _train_encoder(
             key = context.inputs.derive_noise_key(
                 generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)
             )
-            keys = NoiseKeys(
-                fresh_key=key,
-                persistent_key=derive_key(context.secret_seed, "persistent noise"),
-                persistent_fraction=directive.persistent_noise_fraction,
-            )
-            noise_rms = optimizer.add_noise(keys, limit=context.inputs.noise_limit / scale.gain)
+            noise_rms = optimizer.add_noise(key, limit=context.inputs.noise_limit / scale.gain)
     coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
     return coefficients, scale.gain * optimizer.compute_step_sum_bound(), scale.gain * noise_rms
 

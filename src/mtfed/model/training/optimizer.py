@@ -19,8 +19,8 @@ from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
+from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.heads import MAXIMUM_ERROR_RATIO
-from mtfed.model.training.white_noise import NoiseKeys, randomize_longest_axis
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
@@ -39,6 +39,7 @@ _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 _SAMPLING_DAMPING = 1.5
 """Among n subjects, each one alone has 1 / n of the trace. A lower damping would remove its gradient."""
+_NOISE_RANK = 32
 
 
 def compute_largest_step_sum(settings: TrainingSettings) -> float:
@@ -96,7 +97,7 @@ class LocalOptimizer:
         for tensor in self._tensors:
             tensor.apply_gradient(error_ratio)
 
-    def add_noise(self, keys: NoiseKeys, *, limit: float) -> float:
+    def add_noise(self, key: bytes, *, limit: float) -> float:
         """Turn the gradients of random errors into noise in the coefficients, at the last step's rate.
 
         The noise keeps the directions of the tasks, and is white along each tensor's longest axis. A subject
@@ -108,8 +109,8 @@ class LocalOptimizer:
         """
         noises = [
             # Untrained rows of the tail would show which codes the site lacks.
-            tensor.draw_noise(keys.derive_keys(name), keeps_zeros=name != TAIL_TENSOR)
-            for name, tensor in zip(self._names, self._tensors, strict=True)
+            tensor.draw_noise(derive_key(key, str(index)), keeps_zeros=self._names[index] != TAIL_TENSOR)
+            for index, tensor in enumerate(self._tensors)
         ]
         energy = sum(
             float(noise.double().square().sum()) / scale**2
@@ -142,7 +143,7 @@ class _TensorOptimizer:
         quantity_rows: Tensor | None,
     ) -> None:
         self._tensor, self._step_size = tensor, step_size
-        self._preconditioner, self._input_axis = _Preconditioner(), inputs[1] if inputs else None
+        self._preconditioner = _Preconditioner()
         if inputs:
             rows = tensor.project_inputs(*inputs)
             scales = _compute_input_scales(rows, tensor.parameter.detach(), quantity_rows)
@@ -166,12 +167,11 @@ class _TensorOptimizer:
             self.coefficients += step
             self._tensor.add_step(step)
 
-    def draw_noise(self, keys: NoiseKeys, *, keeps_zeros: bool) -> Tensor:
+    def draw_noise(self, key: bytes, *, keeps_zeros: bool) -> Tensor:
         noise = self._tensor.take_gradient()
         self._preconditioner.scale_inputs(noise)
         self._preconditioner.whiten_inputs(noise)
-        delta = self.coefficients if keeps_zeros else torch.ones_like(noise)
-        randomize_longest_axis(noise, delta, keys, input_axis=self._input_axis)
+        _randomize_longest_axis(noise, self.coefficients if keeps_zeros else torch.ones_like(noise), key)
         self._preconditioner.whiten_inputs(noise)
         self._preconditioner.scale_inputs(noise)
         return self._rate * noise
@@ -228,6 +228,20 @@ class _InputPreconditioner(_Preconditioner):
     def whiten_inputs(self, gradient: Tensor) -> None:
         matrix = gradient.movedim(self._input_axis, 0)
         matrix.addmm_(self._basis.T, self._basis @ matrix, alpha=-1)
+
+
+def _randomize_longest_axis(noise: Tensor, delta: Tensor, key: bytes) -> None:
+    """Replace the slices along that axis by independent normal ones with their second moment.
+
+    A slice that is zero in `delta`, such as an embedding's padding row, stays zero.
+    """
+    axis = int(np.argmax((*noise.shape, 1)))
+    slices, delta = (tensor.unsqueeze(-1).movedim(axis, 0) for tensor in (noise, delta))
+    rows, is_trained = slices.reshape(len(slices), -1), delta.reshape(len(slices), -1).any(1, keepdim=True)
+    values = torch.from_numpy(draw_normal_vector(key, _NOISE_RANK * len(rows))).to(rows)
+    sketch = torch.randn(_NOISE_RANK, len(rows), device=rows.device) @ rows
+    weights = values.view(len(rows), -1) * is_trained / (_NOISE_RANK * is_trained.sum().clamp(min=1)).sqrt()
+    slices.copy_((weights @ sketch).view(slices.shape))
 
 
 class _InputRecorder(TorchFunctionMode):
