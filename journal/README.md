@@ -42,7 +42,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [sparse-input-layer](sparse-input-layer.md) | 50,000 codes, and a round at a large site |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
-| | [persistent-noise](persistent-noise.md) | Noise that an observer cannot average over the rounds |
+| | [persistent-noise](persistent-noise.md) | Noise that an observer cannot average over the rounds, built and not adopted |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |

@@ -13,7 +13,10 @@ The served model is public, so its predictions reveal nothing new. With the targ
 is learned at full strength, and only the rest is weaker. The heads, the paths and the finishing rounds still fit the true labels.
 
 A task's `α²` is the fraction of its subjects that are new, so the cycles of a growing federation add up to a slowly growing multiple of one (calculated). Its minimum of 0.3 was the first value tried.
-A task has α = 1 if it has no fitted head or its data was revised, and all have after changed settings and `--forget`.
+A task has α = 1 if it has no fitted head with evidence or its data was revised, and all have after changed settings and `--forget`.
+
+**A fault of the first version.** It also distilled a diverged model, whose challenger then ended with an R² of -1.8 million. A site now compares the served head's squared error on its rows with a constant's, and with the federation's if that is higher.
+From 1.25 to 1.75 times that, the prediction's weight falls to 0. The results below predate this rule and the one for heads without evidence.
 
 ## Results
 

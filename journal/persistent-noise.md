@@ -6,7 +6,7 @@ Which change since 0.4.3 causes the difference is not known. The rare task's tes
 **A wrong guess.** A single round reveals most in a cycle's first eight, so I tripled their noise. That changed nothing. The noise of 600 events is new in each round, and a subject's gradient is not.
 The observer's mean over a cycle has the noise of about 60 events, beside the task's own 200 (calculated).
 
-**Design.** Each site adds the noise of 600 events once more, from normal values that depend only on its secret seed. The fresh noise stays, because a difference of two rounds cancels the persistent part.
+**The attempt.** Each site adds the noise of 600 events once more, from normal values that depend only on its secret seed. The fresh noise stays, because a difference of two rounds cancels the persistent part.
 
 The noise is a matrix of normal values times a sketch, which has the second moment of a gradient on 32 random rows. The same normal values alone would not repeat it, because the sketch is random. So the sketch is rotated toward a fixed
 basis, which keeps its second moment. On real data, the noise of two rounds then has a cosine of .7 to .9 in the input layer and the projection. In the expansion it had .1, because 32 rows do not determine the second moment of its inputs.
@@ -20,17 +20,18 @@ for three seeds. Those seeds also chose among the rows.
 | Noise | One cycle | Another draw of the subjects | Two cycles | Rare task's AUROC | Quality |
 |---|---|---|---|---|---|
 | Release 0.4.3 | .72 / .74 | | .72 / .75 | .832 | |
-| Only fresh, with [distilled restarts](distilled-restarts.md) | .81 / .81 | .80 / .83 | .80 / .80 | .865, .830 | .7504, .7525, .7523 |
+| **Only fresh, with [distilled restarts](distilled-restarts.md)** | .81 / .81 | .80 / .83 | .80 / .80 | .865, .830 | .7504, .7525, .7523 |
 | At least three times the fresh noise, in a run without the other tasks' probes | .82 / .81 | | | .861 | .7522, .7492, .7528 |
 | The same, with the rare task's weight lowered to keep the sum's noise | .81 / .81 | | | .868 | .7473, .7527, .7495 |
-| **With the persistent part** | .75 / .78 | .80 / .79 | .74 / .75 | .858, .826 | .7470, .7468, .7482 |
+| With the persistent part | .75 / .78 | .80 / .79 | .74 / .75 | .858, .826 | .7470, .7468, .7482 |
 | That part white along each matrix's inputs | .78 / .76 | | | .843 | .7472, .7421, .7509 |
 | The same, twice as large at first, and falling with the squared rate | .80 / .75 | | | .841 | .7477, .7452, .7530 |
 
-The commit "Try persistent noise along each matrix's inputs" has the sixth row, and `PERSISTENT_NOISE_FACTOR = 0` gives the second.
+The commit "Try persistent noise along each matrix's inputs" has the sixth row, and "Keep the persistent noise along the longest axis" the fifth.
 
-**Decision.** The persistent part costs .004 of the mean score on real data, and .010 for `sepsis_after_24h`. It lowers one cycle's exposure by .03 and that of two by .055, to that of release 0.4.3 within the error. A release must not expose
-more than the last one, so it is on. Its effect on the time to target at 240 sites was not measured.
+**Decision.** The persistent part costs .004 of the mean score on real data, and .010 for `sepsis_after_24h`. It lowers one cycle's exposure by .03 and that of two by .055, to that of release 0.4.3 within the error. But it fails `test_scores_and_calibration_do_not_depend_on_the_split`:
+at 48 sites and rounds 10 to 12, the rare task is .045 below its true risk's AUROC, where the limit is .04. So it probably delays the target, which was not measured at 240 sites. It is not in the tree.
+To adopt it, revert the commit that removes it, find a factor or a range of event counts that passes that test, record the golden hash again, and run the learning tests.
 
-**What remains.** One cycle is still .035 above release 0.4.3. White noise covers the weak directions of a gradient, and the strong ones are covered only by the task's other positives. Three times the noise covers few more directions,
+**Its limit.** With it, one cycle is still .035 above release 0.4.3. White noise covers the weak directions of a gradient, and the strong ones are covered only by the task's other positives. Three times the noise covers few more directions,
 and those are the ones that predictions use. That explanation was reasoned, not measured.

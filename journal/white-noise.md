@@ -1,6 +1,6 @@
 # White noise in the encoder's sum
 
-This entry replaces the encoder's noise of [subject-exposure](subject-exposure.md). [persistent-noise](persistent-noise.md) adds a second part.
+This entry replaces the encoder's noise of [subject-exposure](subject-exposure.md). [persistent-noise](persistent-noise.md) tried a second part.
 
 **Problem.** The noise was added to each row's error. It brought a rare task's membership AUROC from over .9 to about .8, but 12 natural sites lost
 .010 of their mean score, and their target. Privacy and accuracy seemed to conflict on small federations.
