@@ -110,6 +110,13 @@ def sum_path_terms(
     return sums
 
 
+def compile_path_kernel() -> None:
+    rows, codes = np.empty((0, 3), np.int64), np.empty(0, np.int64)
+    _sum_bounded_products(
+        rows, codes, np.empty((0, FILTER_COUNT), np.float32), np.empty(0), np.empty((0, 1)), 1.0
+    )
+
+
 @compile_inexact_kernel
 def _sum_bounded_products(
     rows: NDArray[np.int64],

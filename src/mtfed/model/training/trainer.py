@@ -13,6 +13,7 @@ from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_p
 from mtfed.model.training.label_scale_terms import compute_label_scale_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
+from mtfed.model.training.path_terms import compile_path_kernel
 from mtfed.model.training.revisions import add_revision_flags
 from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
@@ -57,6 +58,7 @@ class LocalTrainer:
         self._encoder = load_encoder(definition, device=device)
         if budget is None:
             self._encoder.controls.compile_kernels(self._encoder.device)
+            compile_path_kernel()
         self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
         self._cached_results: dict[object, Any] = {}
         self._sampler = RowSampler(

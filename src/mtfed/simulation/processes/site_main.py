@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed import codec
 from mtfed.data.features.channels import compile_channel_kernel
+from mtfed.model.training.path_terms import compile_path_kernel
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.failover import Failover
@@ -39,6 +40,7 @@ def prepare_fork() -> None:
     torch.set_num_threads(1)
     codec.compile_kernels()
     compile_channel_kernel()
+    compile_path_kernel()
 
 
 def run_process(argument: bytes) -> None:
