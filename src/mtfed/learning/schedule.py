@@ -49,8 +49,6 @@ _MAXIMUM_NOISE_FACTOR = 10
 _HASHED_GAIN_EVENT_COUNT = 28_000
 _HASHED_GAIN_RANGE = (0.6, 1.8)
 """See journal/additive-code.md."""
-_FIRST_WIDE_GAIN = 0.36
-"""The limit in a cycle's first round. It doubles in each later one."""
 _MAXIMUM_HEAD_LAG = 0.1
 """A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 
@@ -170,15 +168,6 @@ def compute_step_gain(plan: RoundPlan) -> float:
 def compute_hashed_gain(event_count: float) -> float:
     """Return the factor on a hashed matrix's step. With few events, a long step overfits."""
     return min(max(event_count / _HASHED_GAIN_EVENT_COUNT, _HASHED_GAIN_RANGE[0]), _HASHED_GAIN_RANGE[1])
-
-
-def limit_wide_gain(gain: float, cycle: Cycle, base_version: int) -> float:
-    """Return the hashed `gain` of "40m" in the round on `base_version`. See journal/hashed-warm-up.md.
-
-    A hashed step is mostly noise, which never decays. The first steps are the longest, and their signal is
-    linear, so the input layer can learn it alone.
-    """
-    return min(gain, math.ldexp(_FIRST_WIDE_GAIN, min(base_version - cycle.base_version, _LONGEST_CYCLE)))
 
 
 def compute_whitening_damping(event_count: float) -> float:

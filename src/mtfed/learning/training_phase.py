@@ -26,7 +26,6 @@ from mtfed.learning.schedule import (
     compute_weight_decay,
     compute_whitening_damping,
     is_training_complete,
-    limit_wide_gain,
     record_training_round,
 )
 from mtfed.learning.state import LearnerState
@@ -64,9 +63,6 @@ class TrainingPhase:
         noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
-        hashed_gain = compute_hashed_gain(event_count)
-        if context.definition.encoder == "40m":
-            hashed_gain = limit_wide_gain(hashed_gain, cycle, base.version)
         directive = plan_workload(directive, context)
         directive = plan_paths(
             directive,
@@ -87,7 +83,7 @@ class TrainingPhase:
                 event_count,
                 peak_rate=cycle.peak_rate if can_relearn_features else 1,
             ),
-            hashed_gain=hashed_gain,
+            hashed_gain=compute_hashed_gain(event_count),
             whitening_damping=compute_whitening_damping(event_count),
         )
 
