@@ -121,7 +121,7 @@ Each column is one run of 7ac7361a, with 1 Gbps for each replica. Some machines 
 | Seconds after the training | 2,000 sites | Limit | 5,000 sites | Limit | How the limit is counted |
 |---|---|---|---|---|---|
 | Receipt: half / 90% / last | 2.7 / 3.3 / 3.3-3.7 | 2.0 | 5.6 / 7.8 / 8.1-9.0 | 5.3 | A replica receives two thirds of 358 or 980 MB |
-| Second key holder's answer, after the seal | 1.2-1.7 | 0.15 | 3.0-5.5 | 0.15 | Two round trips, and 0.4 MB at 100 Mbps |
+| Second key holder's answer, after the seal | 1.3-1.7 | 0.15 | 3.0-5.5 | 0.15 | Two round trips, and 0.4 MB at 100 Mbps |
 | Commit | 5.0-5.7 | 2.3 | 12.2-14.2 | 5.6 | And one pass over 160 MB |
 | Version stored: half / 90% / last | 6.5 / 6.8 / 6.8-7.7 | 3.2 | 14.6 / 15.2 / 15.2-19.7 | 6.7 | 54 kB at 1 Mbps, or to a third of the sites at 1 Gbps, and 0.4 s of applying |
 | **p99 sync time**, with round 6 | **7.5** | 3.2 | **18.4** | 6.7 | |
@@ -131,4 +131,4 @@ Each column is one run of 7ac7361a, with 1 Gbps for each replica. Some machines 
 | CPU for each site, round and replica | 7-8 ms | 0.5 ms | 8-9 ms | 0.5 ms | |
 | GB of a replica, with shared pages counted in each process | 2.6 | | 4.4-5.0 | | |
 
-The reconnection cost nothing measurable. The leader's loss at the seal added 0.8 s to the commit with 2,000 sites, and nothing with 5,000.
+The reconnection cost nothing measurable. Round 6 lost the leader at the seal, and its last site had the version after 8.1 and 18.6 s.
