@@ -52,6 +52,7 @@ On `hospital` 3, all of 384, 832 and 1,952 buckets are at target from version 8,
 | `natural`, 120 sites, versions 10 to 12; with the row limits too | 0.763 | 0.758 | -0.022, `sepsis_next_12h`. The others are within 0.004 |
 
 384 stays, because a round at 1 Mbps is 3.3 s shorter (calculated), but the choice is open: the runs of 832 buckets on `default` 4, and those at full size with 240 sites, did not finish. `codec.uplink_bits = 0.08` restores the former size.
+With the measured transfers of 240 sites, 1,952 buckets would add about 60% to a round of 6 s, and 832 would add 18% (calculated). No cohort took 1.6 times fewer rounds with them, except perhaps `default` 4, so 384 is the default.
 
 ## On real processes
 

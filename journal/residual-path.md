@@ -73,7 +73,20 @@ Paths now go to every task of a federation with up to 8,000 events, in place of 
 - **The freshness filter** was the best of four candidates on all three cohorts, with 3.0, 2.0 and 0.5 in an offline fit of the residual. In the product it gained only 0.4. All 22 inputs of the encoder gained no more than it did.
 - The head's two defaults are a mixture. Their weighted mean put a spike of the prior at a scale that neither case has, and cost a regression .02.
 
-## Why cycles are no longer
+### On the test sets
+
+Three new seeds, paired with the commit before, with default settings, masks, noise and a tenth of the sites absent. A cell is the gap to tuned LightGBM, over all tasks.
+
+| | 12 sites | 120 sites | 2012 |
+|---|---|---|---|
+| Before | -12 | -15 | -7 |
+| After | -9 | -12 | -7 |
+| The largest gain | Sepsis after 24 hours, +7 | Hourly sepsis, +9 | +1 |
+| The largest loss | -1 | Peak creatinine, -3 | -1 |
+
+That is about half of the gain on the data that guided the choices, whose mean omits the one task without a residual.
+
+## Why the cycle keeps its length
 
 The longer cycle loses 14 on `sepsis_next_12h`, so the mean of all six tasks is unchanged. It would also give an observer more rounds at the full rate.
 A cycle that continues while the validation scores rise was not built. The difference to detect is about 3, and a round's absences move the summed scores by [more than a real fall](training-cycles.md). It needs paired sums of two versions.
