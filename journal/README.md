@@ -8,6 +8,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Learning | [literature](literature.md) | Published methods for task weights, gradient normalization and affinity |
 | | [encoder](encoder.md) | The built-in encoders |
 | | [wide-encoder](wide-encoder.md) | A site's round with "40m", against its roofline |
+| | [integer-kernel](integer-kernel.md) | That round in 8 bits, its memory and its row budget |
+| | [hashed-warm-up](hashed-warm-up.md) | Shorter first steps of the hashed matrices, which were not adopted |
 | | [local-optimizer](local-optimizer.md) | The optimizer at a site |
 | | [server-optimizer](server-optimizer.md) | The server optimizer, against tuned FedAvg |
 | | [schedule](schedule.md) | Rates and decay for a federation that runs for months |

@@ -1,5 +1,7 @@
 # A site's round with the wide encoder
 
+**Partly replaced:** its kernel by [integer-kernel](integer-kernel.md).
+
 ## Problem
 
 "40m" of definition version 3 is one block of 123,904 gated units. With plain autograd, a site took 7 to 40 CPU-seconds per
