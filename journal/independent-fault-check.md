@@ -473,9 +473,12 @@ alone takes longer. The smallest set-up is three machines for the replicas, two 
 | 26 | 1af721f3 | 1 | 12 | Every site ran twice, with 387 conflicting uploads, while etcd paused and disks rolled back | 64 | 752 | 0 | 0 |
 | 27 | 8d12fcc7 | 1 | 15 | 9 minutes of overlapping crashes, pauses and partitions | 111 | 1,642 | 2 | 0 |
 | 28 | 0a81c763 | 1 | 240 | 14 episodes, with 3 outages, a drain and 2 halts | 69 | 15,702 | 0 | 0 |
+| 29 | 84b9f1c8 | 10 | 240 | 3 outages; power losses | 187 | 42,921 | 1 | 0 |
+| 30 | 0b1dfd4d | 1 | 15 | 10 episodes, with site copies and overlapping faults | 119 | 1,741 | 1 | 0 |
+| 31 | 0b1dfd4d | 1 | 12 | 12 other episodes | 84 | 987 | 0 | 0 |
 
 The runs on one machine took 2 local steps, and shared its 32 cores with 60 to 220 other runnable processes. Runs 24 and 25 predate the batches of receipts and the step in a poll's response.
-Every refusal but the two below was `key_holders_lost`, after a fault of two key holders or, in run 27, of random sites.
+Every refusal but the two below was `key_holders_lost`, after a fault of two key holders or, in run 27, of random sites. Two short runs at 12 sites, of the paused workers below, are not listed.
 
 Run 25 had 10 machines, the default settings and a median round of 2.5 s. Its power losses hit two regions with their replicas, all replicas six times, all 240 sites twice, and single replicas
 four times. Three came while a replica was drained. One replica returned with an old disk while the only current one stayed down for 39 s, and one returned empty.
@@ -493,6 +496,11 @@ encoder on it, so the key holders released nothing, as docs/privacy.md promises.
 Requiring that without any one *region* would prevent the refusal, but keep such a task's small sites out of the encoder in every round, to save one round in an outage. Releasing only the heads
 is no way out, because a segment also has the training head's delta, which depends on the local encoder. Neither was built.
 
+Run 29 repeated run 25 on another cohort, because the receipts' batches and the new order of a batch's flushes had met no power loss. All replicas lost power seven times: once with all sites, once with one replica
+drained, and once each with an old and an empty disk. A partition, a power loss and a pause of a region and its replica were followed by a version after 11.1, 10.1 and 11.0 s, with no refusal. In runs 30 and 31 three outages at chosen steps took 9.7 to 11.9 s.
+
+The two scripts that showed the region's refusal and the halt during maintenance pass at 19083266 and at 94e240a6, unchanged and with declared regions and `drain`.
+
 Run 28 was ended after half of its episodes to free the machine, and its final state was recorded by `observe`. Its median round took 12.7 s, so it says nothing about the 15 s, which two of its outages missed with 16 and 32 s.
 
 **Found: a paused frontend counted as an endless overload.** Its unanswered ping was the replica's measure of delay. The replica therefore stayed ready and the leader, and told the sites to use timeouts of up to 288 s. In run 28 a round
@@ -502,5 +510,6 @@ took 62 s, and 30 sites missed every round, because their uploads hung on that f
 Seen and left:
 
 - After all sites lost power, two rounds in a row were refused with `key_holders_lost`, once. The second named other key holders, whose processes were gone too. It cost 7 s.
+- In run 28, replicas logged ten tracebacks of uvloop's TLS protocol about a closed transport. The judge counts those as violations of health, but that run ended before they were recorded.
 - A halted cluster's `mtfed status` takes 16 to 18 s, because it retries before it prints the replicas' messages.
 - A leader that is cut off logs three warnings a second, and tried to advance its round for at least 7 s after it had resigned.
