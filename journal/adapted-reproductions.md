@@ -63,3 +63,13 @@ projection must be within 25% of 1, and is 1.04. Batches of 8 rows fail both che
 
 `test_a_cycle_ends_and_a_request_starts_one_more` came to accept heads without evidence, and so no longer required each head to have converged. Its second change requires that of the manifest again, and
 derives each retrained head's state from its parent's. It is as strict as before, except that it passes if all heads but one lack evidence.
+
+### Later changes, read but not run
+
+| Test | Judgment |
+|---|---|
+| `test_wide_encoder.py` | **Weaker.** With 8-bit products the tolerance is 4 / `INPUT_LIMIT`, at least .03, and was .01. A new test requires the forward pass to be exact on 8-bit values, but the gradients have only the wider bound |
+| `broken_builds/serving_old_data.py` | Narrower. It corrupts the step in a poll's response, and no longer a downloaded one |
+| `test_early_sealing.py` | As strict. Two cases moved to 99 sites, and new ones cover the rule that applies from 100. The expected 2.5 s follows the product |
+| `test_row_budget.py`, `test_export.py`, `test_workload.py`, `test_long_tail.py`, `test_batching.py` | As strict. No new batching test shows that the loser of two concurrent receipts is refused, which the check with site copies does |
+| The golden model hash | It was recorded anew twice, so it shows only that later changes keep these bits |
