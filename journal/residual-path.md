@@ -86,6 +86,22 @@ Three new seeds, paired with the commit before, with default settings, masks, no
 
 That is about half of the gain on the data that guided the choices, whose mean omits the one task without a residual.
 
+### What it costs elsewhere
+
+| One paired run each | Before | After |
+|---|---|---|
+| Exposure of a rare task's positives in one cycle, after one / ten absences; the standard error is .02 | .83 / .78 | .82 / .78 |
+| Of a common task's only positive; .05 | .71 / .82 | .72 / .82 |
+| Of a validation subject; .05 | .72 / .72 | .74 / .75 |
+| Mean skill of 40 heads of `benchmarks.acceptance`, none of which falls by .02 | .146 | .147 |
+
+The observer reads the residual's gradient too, which alone gives .51 to .66. That gradient is not packed, and adds up to 22 kB to a task's update in the last rounds (calculated).
+
+## Rounds to target
+
+On `hospital`, the two regressions reach their targets last. At 24 sites, heads refitted on the pooled embeddings gain .006 to .013 of R² at versions 4 and 6, and at most .003 at version 8, so the encoder limits them.
+Twice their loss scale gained .006 and .011 at version 6 there. At 240 sites it gained nothing from version 6 on, and cost the outcomes up to .007. Each is one paired run with "small". It was not adopted.
+
 ## Why the cycle keeps its length
 
 The longer cycle loses 14 on `sepsis_next_12h`, so the mean of all six tasks is unchanged. It would also give an observer more rounds at the full rate.
