@@ -59,12 +59,36 @@ The first load is still 14 times its bound. No stage dominates any more: each is
 One fused kernel would be the next step, at the price of writing the reading rules twice. With several threads, reading, interpreting,
 inspecting and sorting now overlap.
 
-## What is not proportional to the new rows
+## The labels of a reload
 
-The labels are read whole at every reload, about 12 of the 32 seconds, and the rows are rewritten. Reading only the changed label files
-would still gather and write 48 million rows, and would save about 7 seconds (calculated), so it was not built. Thinning the hourly
-rows would save most of it, but changes each site's weight. Rounds do not need it: they draw subjects, and compute features only for
-the drawn rows.
+Reading, merging and inspecting all 48 million rows was over half of a reload. The label files now have the same index as the event files, and the inspection reads one summary row for each subject, which is
+cached. Only the changed subjects' rows are read, and one copy puts them among the cached ones. A subject with a skipped row is always read again, so that the warning keeps its exact count.
+
+| Option | Verdict |
+|---|---|
+| Reading every subject of a changed label file | Not built. One file of a task with a row for each stay has 100,000 subjects |
+| Append-only rows, as for the events | Not built. Every reader of `Dataset.labels` would have to skip the replaced rows |
+| Not releasing the mapped events | It saves 3 to 16 of 15 to 26 µs for a random row, but takes 3 GB more |
+
+| Change, at a million stays on a busy machine | Before | After |
+|---|---|---|
+| The labels as above, and subjects counted in a kernel: CPU seconds of a reload | 141, with 4 threads | 47, with 2 |
+| A small selection's files are decoded once, not four times; on 8 idle cores | | 39 to 42 |
+| Each row of an export is embedded once, for all tasks and with the paths: `site export` | 219 CPU seconds, with 4 threads | 85 s, with 1 |
+| The Hessian in blocks of 2,048 rows, which was 35% of that | 0.16 s each | 0.07 s |
+
+Neither the preview's thinned labels nor the threads of the rare codes' survey were timed, and docs/data.md predates both.
+
+## What stands in the way
+
+| Phase, 8 cores | Measured | Bound (calculated) | The rest |
+|---|---|---|---|
+| First load | 276 s | 5 s | Two passes, each with one serial stage, so 2.1 cores work. `Survey` and `ReadRules` keep state between frames |
+| Append | 27 s | 3 s | MEDS keeps a subject in one file, so 300 returning patients rewrite 28 million events. That is over half, and runs on threads |
+| Reload | 21 s | 5 s | **Verifying 5.8 GB, and copying and writing 1.9 GB of rows, still follow the site's size**: about a third of the profile's main thread, and then up to 10 s for the trainer |
+| `predict`, hourly rows | 22 to 26 µs a row of CPU time to score, and about 20 s in all to read a million rows' events, on a busy machine | 9 µs | Reading precedes scoring, and resolving 50,000 codes in Python takes seconds. 100,000 rows a second is about reached from 4 million rows on (calculated), and not with one row a stay, where 206 events are read for each |
+
+The first append to another tool's directory reads all of it three times, for the subjects, the codes and the units. With the reload it takes 99 s.
 
 ## On a running cluster
 
@@ -76,11 +100,11 @@ they are converted; that gain was not measured by itself. The first append to an
 The first real run never trained a head. Drawing the rows of the linear paths reported no progress for over 10 s, mostly in the hash table
 of `np.unique` (1.9 s for 1.5 million indexes, against 0.02 s for sorting them). So rounds went on without the large site, and the small
 one was below every head's quorum. With that fixed, the site's rounds took 56 and 82 s on one overloaded thread: 40% embeds the heads'
-samples, and 38% computes the paths' sums. A load of over 10 s still counts as a stall, by design, so a large site misses the round that
+samples, and 38% computes the paths' sums. Rounds do not wait for a load of over 10 s, by design, so a large site misses the round that
 opens during its nightly reload, unless a quorum needs it.
 
 `site export` no longer reads the events, but adapting a head embeds up to 200,000 rows twice and fits up to 12 priors. That took 44 CPU
-seconds with one hourly task of 120,000 rows, so six full tasks take minutes (calculated). Fewer rows would need a check of rare outcomes.
+seconds with one hourly task of 120,000 rows, before the changes above. Fewer rows would need a check of rare outcomes.
 
 ## Memory
 
@@ -120,4 +144,4 @@ the less common tasks, and only a sample of the five common ones, whose baseline
 
 **The goal of .02 on every task is missed.** 11 of 14 tasks reach it from version 12 on, and 12 from version 28. Both regressions stay far
 below, by .033 and .117. They were still rising at version 30. Their labels have the least noise, so a model that is too coarse or too briefly
-trained would show there first; that is a guess, which more local steps would test.
+trained would show there first; [more steps and other weights](workload.md#what-limits-large-data) have closed the gap.
