@@ -61,7 +61,7 @@ inspecting and sorting now overlap.
 
 ## The labels of a reload
 
-Reading, merging and inspecting all 48 million rows was over half of a reload. The label files now have the same index as the event files, and the inspection reads one summary row for each subject, which is
+Reading, merging and inspecting all 48 million rows was about half of a reload. The label files now have the same index as the event files, and the inspection reads one summary row for each subject, which is
 cached. Only the changed subjects' rows are read, and one copy puts them among the cached ones. A subject with a skipped row is always read again, so that the warning keeps its exact count.
 
 | Option | Verdict |

@@ -71,4 +71,4 @@ At version 40, all 13 tasks are within .02 of boosting, `peak_lactate` only just
 
 - **A cycle grows** with the root of the events from 400,000 on, up to 42 rounds. A million stays keep 29: a prototype at 600,000 fell after round 36.
 - **"40m" had 10 steps of 64 rows** at continuous pace, because the time model was 13 times too slow for it, and the round's target time ignored the steps. It now takes 40 full steps, and a multiple above 1 adds its
-  steps to the target time. That is 16 times the rows of [the run at 10 million stays](where-the-time-goes.md#10-million-stays), which has not been repeated. A repeat needs `--round-count 42`.
+  steps to the target time. That is 16 times the rows of [the run at 10 million stays](where-the-time-goes.md#10-million-stays), which has not been repeated. No large cohort has run "40m" with 40 steps yet. A repeat needs `--round-count 42`.
