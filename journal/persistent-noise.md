@@ -30,7 +30,7 @@ for three seeds. Those seeds also chose among the rows.
 The commit "Try persistent noise along each matrix's inputs" has the sixth row, and "Keep the persistent noise along the longest axis" the fifth.
 
 **Decision.** The persistent part costs .004 of the mean score on real data, and .010 for `sepsis_after_24h`. It lowers one cycle's exposure by .03 and that of two by .055, to that of release 0.4.3 within the error. But it fails `test_scores_and_calibration_do_not_depend_on_the_split`:
-at 48 sites and rounds 10 to 12, the rare task is .045 below its true risk's AUROC, where the limit is .04. So it probably delays the target, which was not measured at 240 sites. It is not in the tree.
+at 48 sites and rounds 10 to 12, the rare task is .045 below its true risk's AUROC, against .019 without it and a limit of .04. So it probably delays the target, which was not measured at 240 sites. It is not in the tree.
 To adopt it, revert the commit that removes it, find a factor or a range of event counts that passes that test, record the golden hash again, and run the learning tests.
 
 **Its limit.** With it, one cycle is still .035 above release 0.4.3. White noise covers the weak directions of a gradient, and the strong ones are covered only by the task's other positives. Three times the noise covers few more directions,
