@@ -62,3 +62,8 @@ A path is trained only for a task with few events or in a small federation, and 
 If a site with half of the positives misses the last six training rounds and the finishing rounds, the bias fits the other sites, and the mean risk over all is .55 of the observed one until the site's return starts a cycle.
 One attempt kept the mean error of the absence's first round as the bias's target, while the delivered subjects stayed below the fitted ones. That gave .83. But that error is also the encoder's drift: when an ordinary site left
 after round 3, 6 or 9, the ratio ended at 1.48, .59 and .79, against .98, .97 and .86. Masked sums cannot tell the two apart, so it was not kept. The commit "Try keeping an absent site's mean error" has it. [A later design](absent-site-moved-the-mean.md) tells them apart by the squared error.
+
+## A second set of 100 configurations
+
+Seeds 2000 to 2099 at commit e508e05 have 243 heads, and miss the acceptance rule. Three are over .01 below a constant (2008, 2019, 2093), five over .03 below pooled linear (2002, 2036, 2067, 2074, 2093), and seven miscalibrated
+(2019, twice 2036, 2080, 2093, 2095, 2098). None was diagnosed. Commit 19083266 ran on 34 of them, which include most of those: its 83 heads have the same mean skill, and one below a constant in place of three. Its head of 2093 was a constant.
