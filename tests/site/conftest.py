@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import tomli_w
@@ -10,7 +11,7 @@ from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.runtime import failpoints
 from mtfed.simulation.ports import HOST, reserve_ports
-from tests.site.federation import CODES, TASKS, Federation, cancel_task
+from tests.site.federation import CODES, TASKS, THREAD_CALLS, Federation, cancel_task
 from tests.site.inspecting_proxy import InspectingProxy
 
 
@@ -20,9 +21,23 @@ def install_hook(monkeypatch):
     return failpoints.install_hook
 
 
+def track_thread_calls(monkeypatch):
+    submit = ThreadPoolExecutor.submit
+
+    def submit_tracked(executor, function, /, *arguments, **options):
+        future = submit(executor, function, *arguments, **options)
+        if (calls := THREAD_CALLS.get()) is not None:
+            calls.add(future)
+            future.add_done_callback(calls.discard)
+        return future
+
+    monkeypatch.setattr(ThreadPoolExecutor, "submit", submit_tracked)
+
+
 @pytest.fixture
-async def start_federation(tmp_path):
+async def start_federation(tmp_path, monkeypatch):
     """Yield a function that starts a coordinator. Its keywords are keys of federation.toml."""
+    track_thread_calls(monkeypatch)
     async with contextlib.AsyncExitStack() as stack:
 
         async def start(*, encoder="small", **settings):

@@ -1,7 +1,9 @@
 """A real coordinator, and sites that reach it through the inspecting proxy."""
 
 import asyncio
+import concurrent.futures
 import contextlib
+import contextvars
 import inspect
 import time
 from datetime import datetime
@@ -24,6 +26,8 @@ REPLICA_URLS = tuple(f"https://localhost:{port}" for port in (1001, 1002, 1003))
 """The proxy maps all three to the one coordinator, and can fail each by itself."""
 CODES = ("heart_rate", "creatinine", "lactate")
 TASKS = ("mortality", "sepsis")
+THREAD_CALLS = contextvars.ContextVar("thread_calls", default=None)
+"""In a site's tasks, the futures of its unfinished calls in threads."""
 
 
 async def wait_until(condition, *, timeout_seconds=120):
@@ -100,6 +104,7 @@ async def cancel_task(task):
 
 class Federation:
     def __init__(self, directory, admin, proxy, encoder):
+        self._thread_calls = {}
         self.directory = directory
         self.admin = admin
         self.proxy = proxy
@@ -129,11 +134,16 @@ class Federation:
         return state
 
     def start_site(self, state):
-        self.site_tasks[state] = asyncio.create_task(run_site(state.directory))
+        context = contextvars.copy_context()
+        context.run(THREAD_CALLS.set, self._thread_calls.setdefault(state, set()))
+        self.site_tasks[state] = asyncio.create_task(run_site(state.directory), context=context)
         return self.site_tasks[state]
 
     async def stop_site(self, state):
+        """A cancellation does not stop a thread, which could still write to the state directory."""
         await cancel_task(self.site_tasks.pop(state))
+        if calls := set(self._thread_calls.get(state, ())):  # A test may have blocked one on purpose.
+            await asyncio.to_thread(concurrent.futures.wait, calls, timeout=20)
 
     async def apply_settings(self, **changes):
         await self.admin.apply_settings(
