@@ -10,12 +10,14 @@
 | "version 23 has just changed the model" | `AdminClient.apply_settings` read the specification version, and then sent it with an empty migration. It failed if a migration committed in between, and cancelled one that had not | It sends no version, and the replica then changes only the settings |
 | None: the same test could pass without its second cycle | The status said `converged` until that cycle began | The test waits for the reason `migration` |
 | None yet | Commands that run in a worker left `OMP_NUM_THREADS` and others set, and tests left PyTorch's thread count changed. Hypothesis's `too_slow` check depends on the load | `tests/support/isolation.py` |
+| A test could not remove a stopped site's directory | Cancelling a site in the test's process leaves its threads running, and one wrote `version.msgpack`. Inferred from the files that were left | `stop_site` waits for that site's calls in threads |
 | A test patched a constant that had been renamed | The assignment created a new attribute | A test checks every such assignment |
 
 [Seeded results also depended on the CPU](tests-on-one-draw-of-noise.md#the-same-tests-on-another-cpu).
 
 A wrong guess was that the process tests' timeouts would fail under load. The 595 cluster, coordinator and storage tests that ran at
 `nice 10`, with a load average of 100 to 280 on 32 cores, had no failure from timing. They were left as they are.
+`test_a_site_with_long_batches_returns_from_its_backoff` timed out once elsewhere, and its logs were lost. A second missed round would explain that, as its backoff is about 104 s.
 
 ## Time
 

@@ -152,7 +152,7 @@ async def test_audit_detects_a_signed_false_manifest(backup, change_manifest, ex
 async def test_audit_detects_a_signed_header_that_hides_an_update(backup, monkeypatch):
     manifest = await open_backup(backup.directory).get_manifest(BACKUP_VERSION)
     forged_tree = ManifestTree(encode(replace(manifest, updates=manifest.updates[1:])))
-    monkeypatch.setattr(records, "ManifestTree", lambda _: forged_tree)
+    monkeypatch.setattr(records, "build_manifest_tree", lambda _: forged_tree)
     await forge_version(backup, BACKUP_VERSION, lambda manifest: manifest)
     assert "is not that of the manifest" in await list_violations(backup)
 
