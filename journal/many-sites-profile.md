@@ -29,6 +29,32 @@ These are three alternating runs of `benchmarks.speed.rounds` for each commit, o
 
 The last sites have 1 Mbps. They all end their uploads within 0.1 s of each other, so the last ones queue behind the others at their replica.
 
+## 5,000 sites on one idle machine
+
+These are three runs of 078718e2, with all changes below and the same setup. Round 2 is plain, and all sites reconnect in round 3. The earlier code was not run again; it took 24 to 27 s in an earlier run.
+
+| Seconds after the training | Measured | Limit (calculated) |
+|---|---|---|
+| Receipt: half / 90% / last | 5.1-5.9 / 6.5-8.7 / 6.8-9.6 | 5.3 |
+| First key holder's answer, after the seal | 1.6-1.9, but 8.6-9.0 in the third run | 0.15 |
+| Commit | 10.6-17.1 | 5.6 |
+| Version stored: half / 90% / last | 12.1-18.6 / 12.5-19.1 / 12.8-19.3 | 6.7 |
+| **p99 sync time** of a run | **16.1, 16.4, 19.2** | 6.7 |
+| An upload's time off the site's link: median / slowest 1% | 1.9-2.2 / 3.4-3.7 | |
+| ms for each site and round: main, frontends, jobs, etcd | 2.0-2.3, 2.8-3.8, 2.2-2.9, 0.5-0.6; in all 7.3-9.6 | 0.5 |
+| The load generator's ms | 17-22 | |
+| GB of a replica, with shared pages counted once | 2.6-3.7 | |
+
+| Busy, in round 2 of the second run | Main process | Frontends (3) | Jobs (3) | Link in / out | Disk | Generator (14) |
+|---|---|---|---|---|---|---|
+| Until the seal | 79% | 46% | 48% | 69% / 6% | 45% | 50% |
+| Seal to commit | 33% | 5% | 9% | 1% / 2% | 1% | 22% |
+| Download | 82% | 36% | 0% | 2% / 36% | 1% | 60% |
+
+**What stands in the way.** The main process and the link are both near saturation during the uploads. Then a key holder's one thread needs about 0.9 ms for each of 5,000 updates, and ends 1.6 s or more after the seal.
+In four of the six rounds, two or three key holders answered together 5 to 10 s after the seal, while the replicas were idle. With three, the generator used 1.3 cores. So they probably still shared a process, which real sites would not; their processes were not recorded.
+The next steps are a process for each emulated key holder, and a key holder that uses several cores.
+
 ## The limit of the CPU time
 
 For each site and round, on all three replicas together, with an update of 0.2 MB. The operations were timed in tight loops, and the sum is calculated.
@@ -50,7 +76,7 @@ Those runs did not record their key holders, so the cause is inferred. Both had 
 | Cause | Evidence | Remedy |
 |---|---|---|
 | A key holder with 10 Mbps. An overload lowers all sites' estimates, until 10 and 100 Mbps are in one class of the ranking | On a machine at a load of 90, two of three rounds had such key holders. They answered 2.0 to 3.1 s after the seal, against 0.3 to 1.2 s. With 5,000 sites their envelopes take 15 s (calculated) | The classes are finer in a large federation. This lowers the risk, and does not remove it |
-| Two emulated key holders in one process of the load generator. NumPy releases the GIL for each operation, and two threads then use 1.4 to 1.8 times the CPU time, on one core | On the idle machine, in five of nine rounds, two key holders answered together 3.7 to 5.3 s after the seal, while the replicas were idle. The grouping of that commit made it more likely | The generator runs one thread in each process, and spreads the fastest sites. No real site was affected |
+| Two emulated key holders in one process of the load generator. NumPy releases the GIL for each operation, and two threads then use 1.4 to 1.8 times the CPU time, on one core | On the idle machine, in five of nine rounds, two key holders answered together 3.7 to 5.3 s after the seal, while the replicas were idle. The grouping of that commit made it more likely | The generator runs one thread in each process, and spreads the fastest sites. It probably still happens with 5,000 sites |
 
 ## Changes
 
@@ -66,7 +92,7 @@ Times in tight loops are the least of several, on a busy machine. Most changes w
 | A key holder caches each segment's cipher input, and gets up to 1,024 envelopes at once | 0.83 to 0.48 ms for each update, of which AES is 0.18 |
 | A job process verifies the update's signature, and frames are copied less | 2% and at most 7% of the main process (from the profile) |
 | A push is hedged only if its peer completes nothing for 1 s | Every push that queued for 1 s was sent to both peers, which adds half to a saturated link's traffic (from the code) |
-| A key holder gets the envelopes that are collected, and does not wait for the newest | See the runs on separate machines |
+| A key holder gets the envelopes that are collected, and does not wait for the newest | Not timed alone |
 | A poll waits for the next plan only on a fast link with at most 500 sites | The opening took 0.3 to 0.4 s with 2,000 sites. It costs one more request |
 | The dashboard gets 100 rows and counts, in place of every site | It no longer grows with the sites, except for a stale head's missing ones |
 
