@@ -66,6 +66,33 @@ Their median and slowest 1% were 1.3 and 2.8 s for the download, 1.2 and 5.2 s f
 The last site was an ordinary one at 1 Mbps on a slower core in 6 of the 12 rounds, had more work in 4, and had a slow transfer in 2.
 The two regressions and `septic_shock` set the number of rounds: at version 8 the other 11 tasks were .010 to .039 above their targets.
 
+## 240 sites at 70e80ee8
+
+Two more new cohorts, one run of 22 rounds each, scored from version 7. These machines had older EPYC cores, without AVX-512, on which the 8-bit kernel takes two to three times as long.
+So the times are not a pair with those above. The limits are counted as above.
+
+| | `default` 304 | `hospital-holdout` 306 |
+|---|---|---|
+| Time to target | **Missed**: 11 of 14 tasks from version 9, at 71 s | **154 s**, at version 16. Only 6 later versions confirm it. The limit is 62 s |
+| Median of the first 12 rounds, and its limit | 7.1 s; 2.4 s | 8.5 s; 3.9 s |
+| Step and median update | 50 and 161 kB | 116 and 275 kB |
+| Step downloaded: half / 90% / the last | 0.5 / 0.7 / 0.9 s | 1.1 / 1.1 / 1.3 s |
+| Trained | 2.6 / 3.7 / 5.7 s | 2.9 / 4.0 / 6.6 s |
+| Receipt received | 3.8 / 4.6 / 6.2 s | 5.1 / 5.9 / 7.6 s |
+| Committed | 7.2 s | 8.7 s |
+| Until the 90%: computing / sending / receiving / disk | 43 / 12 / 6 / 0% | 34 / 18 / 10 / 0% |
+| Waiting for a reply / for other sites | 14 / 23% | 12 / 25% |
+| The last site, of 12 rounds | More work at 1 Mbps in 11, and a restart in 1 | More work at 1 Mbps in 10, of which 9 were one site with 15,426 labels |
+
+What stands in the way:
+
+- **Rounds matter more than their length now.** Even at the limit, 16 rounds take over 60 s. On `hospital-holdout`, the regressions are last until version 11, and `septic_shock` until 15.
+- **`default` 304 stops improving at version 13**, with a mean margin of .008, which falls to .006. `peak_lactate` falls from .003 short to .011 short; `drug_reaction` and `hypoglycemia` end .004 and .002 short. The cause is unknown.
+  The same decline of `peak_lactate` caused two misses [at da437f3](time-to-target.md), but there only one task missed. The 8-bit kernel, the 2-bit step, the two rows per code and the smaller batches on slow cores were not separated here.
+- **The tail is 1.6 to 1.7 s.** On these cores the larger sites train for 3.4 to 6.8 s, which is longer than their target time.
+- From round 13 on, `hospital-holdout`'s rounds took 12 to 14 s, with 8 to 10 s of training at the slowest site. The [linear residual](residual-path.md) of a cycle's last rounds is the likely cause; it was not profiled.
+- A restarted site that catches up at 1 Mbps still cost one round 5 s.
+
 ## 10 million stays
 
 The question for separate machines: with 240 sites, 10 million stays and 50,000 codes, which need 130 GB of disk and 500 GB of memory, does every task come within .02 of
