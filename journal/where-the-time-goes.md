@@ -159,3 +159,12 @@ Each column is one run of 7ac7361a, with 1 Gbps for each replica. Some machines 
 | GB of a replica, with shared pages counted in each process | 2.6 | | 4.4-5.0 | | |
 
 The reconnection cost nothing measurable. Round 6 lost the leader at the seal, and its last site had the version after 8.1 and 18.6 s.
+
+## Release 0.5.0
+
+The questions for separate machines, each of which needs a core for every site:
+
+1. Do the smaller validation sample, the 40 steps and the cycle of 42 rounds bring the 10 million stays to their target in 15 minutes? None of them has run at that size.
+2. What is the time to target of 240 sites on six new cohorts, and that of 0.4.3 on the same machines, in alternation?
+3. Do 1,000 real sites reach the target, and how much longer is their round?
+4. What is the sync time of 2,000 and 5,000 emulated sites, now that envelopes are relayed at once?
