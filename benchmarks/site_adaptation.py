@@ -1,6 +1,6 @@
 """Each site's adapted heads against the shared ones and a local linear model, on its own test subjects.
 
-python -m benchmarks.site_adaptation COHORT... [--seeds 4 5 6] [--round-count 12] [--process-count 3]
+python -m benchmarks.site_adaptation COHORT... [--seeds 4 5 6] [--process-count 3]
 
 A cohort has federation.toml, sites/, test/, and subjects.parquet with each test subject's `subject_id` and
 `site`. A pair is a site and one of its tasks. A pair whose test labels are all equal is omitted, and where
@@ -66,6 +66,8 @@ def measure_federation(directory: Path, seed: int, *, round_count: int) -> pl.Da
     )
     for _ in range(round_count):
         federation.run_round()
+        if federation.state.cycle.has_ended and not federation.state.cycle.is_provisional:
+            break
     shared = Export(cohort.definition, federation.manifest, federation.model)
     encoder, tasks, pairs = load_encoder(cohort.definition, device="cpu"), cohort.settings.tasks, {}
     for site, site_cohort in iterate_site_cohorts(directory, cohort):
@@ -132,7 +134,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cohort_directories", type=Path, nargs="+")
     parser.add_argument("--seeds", type=int, nargs="+", default=[4, 5, 6], help="0 to 3 informed the design")
-    parser.add_argument("--round-count", type=int, default=12)
+    parser.add_argument("--round-count", type=int, default=100, help="a run also ends with its cycle")
     parser.add_argument("--process-count", type=int, default=3)
     arguments = parser.parse_args()
     measure_seed = functools.partial(measure_federation, round_count=arguments.round_count)

@@ -23,6 +23,9 @@ from mtfed.cli.output import print_json
 from mtfed.protocol.definition import DEFINITION_VERSION
 from mtfed.runtime.concurrency import count_usable_cpus
 
+_MAXIMUM_ROUND_COUNT = 100
+"""It exceeds the length of every cycle."""
+
 app = typer.Typer(no_args_is_help=True, add_completion=False)
 
 
@@ -91,13 +94,13 @@ def compare_with_boosting(
     seeds: Annotated[list[int], typer.Option("--seed", help="Repeatable.")],
     encoder: str = "small",
     encoder_version: int = DEFINITION_VERSION,
-    round_count: Annotated[int, typer.Option(help="At least the cycle's length.")] = 25,
     job_count: Annotated[int, typer.Option(help="The number of cores to use.")] = count_usable_cpus(),
 ) -> None:
     """Print each task's gap to pooled LightGBM after a cycle in which a tenth of the sites is absent."""
     _prepare_workers()
     options = {"encoder": encoder, "encoder_version": encoder_version, "absent_fraction": 0.1}
-    run = msgspec.convert(options | {"round_count": round_count, "first_scored_version": round_count}, Run)
+    options |= {"round_count": _MAXIMUM_ROUND_COUNT, "first_scored_version": _MAXIMUM_ROUND_COUNT}
+    run = msgspec.convert(options | {"stops_at_cycle_end": True}, Run)
     _run_jobs(plan_gap_jobs(cohort_directory, results_directory, run, seeds), job_count)
     print("\n".join(format_gaps(cohort_directory, results_directory, run, seeds)))
 

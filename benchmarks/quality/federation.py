@@ -54,6 +54,8 @@ class Fault(Struct, frozen=True, kw_only=True):
 class Run(Struct, frozen=True, kw_only=True):
     round_count: int = 30
     """The number of rounds, in addition to those of the checkpoint that the run starts from."""
+    stops_at_cycle_end: bool = False
+    """The run also ends with the first validation round."""
     encoder: str | None = None
     encoder_version: DefinitionVersion = DEFINITION_VERSION
     seed: int = 1

@@ -47,7 +47,9 @@ def record_run(
     with path.open("wb", buffering=0) as file:
         for index in range(1, run.round_count + 1):
             plan, version = _commit_version(federation), federation.manifest.version
-            is_last, interval = index == run.round_count, 1 if index <= 40 else 5 if index <= 200 else 20
+            directive, interval = get_directive(plan), 1 if index <= 40 else 5 if index <= 200 else 20
+            has_ended = directive.cycle.has_ended and not directive.cycle.is_provisional
+            is_last = index == run.round_count or (run.stops_at_cycle_end and has_ended)
             if not is_last and (version < run.first_scored_version or index % interval):
                 continue
             outputs = federation.compute_test_outputs()
@@ -57,11 +59,13 @@ def record_run(
                     federation.save_checkpoint(final_checkpoint)
             evaluation = Evaluation(
                 version=version,
-                rate=get_directive(plan).rate,
+                rate=directive.rate,
                 refused_round_count=plan.round_number - version,
                 tasks=federation.cohort.measure_outputs(outputs),
             )
             file.write(msgspec.json.encode(evaluation) + b"\n")
+            if is_last:
+                return
 
 
 def _commit_version(federation: BenchmarkFederation) -> RoundPlan:

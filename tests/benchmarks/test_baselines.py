@@ -14,8 +14,9 @@ from benchmarks.quality.boosting_gap import format_gaps, plan_gap_jobs
 from benchmarks.quality.central import CentralSettings
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.federation import Run
-from benchmarks.quality.gaps import write_outputs
+from benchmarks.quality.gaps import read_outputs, write_outputs
 from benchmarks.quality.pooling import pool_datasets
+from benchmarks.quality.runs import read_curve, record_run
 from benchmarks.quality.scoring import TaskResult, measure_outputs
 from benchmarks.quality.tabular import compute_linear_outputs
 from benchmarks.quality.tuning import tune_pooled_model
@@ -105,6 +106,14 @@ def test_the_gap_to_boosting_is_reported_for_each_task_from_stored_outputs(cohor
     _, _, _, score, reference, gap, error, verdict, _ = rows[" length_of_stay "]
     assert float(gap) == pytest.approx(float(score) - float(reference), abs=0.002)
     assert float(gap) < -float(error) < 0 and verdict == " no "
+
+
+def test_a_run_can_stop_at_the_end_of_its_cycle(cohort_directory, tmp_path):
+    run = Run(round_count=100, first_scored_version=100, stops_at_cycle_end=True)
+    record_run(run, cohort_directory, tmp_path / "curve")
+    (evaluation,) = read_curve(tmp_path / "curve")
+    assert evaluation.rate == 0 and evaluation.version < run.round_count
+    assert read_outputs(tmp_path / "curve").keys() == TASKS.keys()
 
 
 @pytest.mark.parametrize("encoder", ["small", "tests.model.encoders:Plain"])
