@@ -13,6 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from benchmarks.quality.gaps import read_outputs
 from benchmarks.quality.runs import read_curve, record_run
 from benchmarks.quality.suite import (
     CohortName,
@@ -80,7 +81,9 @@ def plan_jobs(
         is_parent = any(other.parent == name for other in suite.values())
         checkpoint = path.with_suffix(".pickle") if is_parent else None
         curve, last_version = read_curve(path), get_start_version(suite, name) + experiment.round_count
-        if curve and curve[-1].version == last_version and (checkpoint is None or checkpoint.exists()):
+        has_stopped = experiment.stops_at_cycle_end and read_outputs(path)
+        is_finished = curve and (curve[-1].version == last_version or has_stopped)
+        if is_finished and (checkpoint is None or checkpoint.exists()):
             return path
         directory = add_cohort(cohort)
         parent_path = add_run(experiment.parent, cohort, seed) if experiment.parent else None
