@@ -10,7 +10,7 @@ from msgspec.structs import replace
 import mtfed
 from mtfed.admin import rotation
 from mtfed.admin.audit import audit_federation
-from mtfed.admin.backup import open_backup
+from mtfed.admin.backup import create_backup, open_backup
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.export import export_version
@@ -26,11 +26,13 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.listings import extract_validation
+from mtfed.protocol.manifest import MANIFEST_VERSION
 from mtfed.protocol.rounds import PLAN_VERSION
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.commands.audit import audit_site
 from mtfed.site.commands.enrollment import enroll_site, read_invitation
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
+from mtfed.storage.records import METADATA_VERSION
 from tests.admin.commands import read_json
 from tests.formats.sample import (
     ENCODER,
@@ -134,7 +136,9 @@ async def test_a_replica_and_its_sites_continue_from_their_directories(sample, a
         await admin.request_retraining()
         await train_sites(sample, admin, version + 1)
         manifest = await admin.get_manifest()
-        assert not manifest.is_optimizer_reset
+        assert (manifest.format_version, manifest.is_optimizer_reset) == (MANIFEST_VERSION, False)
+        await create_backup(admin, sample / "new-backup")
+        assert open_backup(sample / "new-backup").federation.format_version == METADATA_VERSION
         assert (manifest.settings.aggregation.learning_rate, manifest.settings.codec.uplink_bits) == (1, None)
         assert (await audit_federation(admin)).violations == ()
         for site in sites:

@@ -31,7 +31,7 @@ from mtfed.storage.seed import get_round, get_sites
 
 
 class Revocation(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     site_id: Name
     round_number: Count
     """The cluster's last round just after the revocation. Round numbers also rise across epochs."""
@@ -40,7 +40,7 @@ class Revocation(Struct, frozen=True, kw_only=True):
     revocation_id: str | None = None
     """From version 3: set if that invitation was unreadable. Only an invitation with this ID is later."""
     forgetting_round_number: Count | None = None
-    """The `round_number` of the site's last revocation with `--forget`."""
+    """From version 4: the `round_number` of the site's last revocation with `--forget`."""
 
     def follows_invitation(self, invitation: "IssuedInvitation") -> bool:
         if self.revocation_id not in (None, invitation.preceding_revocation_id):

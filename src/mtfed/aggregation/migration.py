@@ -10,7 +10,7 @@ from mtfed.learning.state import LearnerState, format_state, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
+from mtfed.protocol.manifest import MANIFEST_VERSION, HeadRecord, Manifest, SpecificationReference
 from mtfed.protocol.validation import ValidationSummary
 
 
@@ -38,6 +38,7 @@ def migrate_version(
     state = _migrate_state(read_state(parent_manifest), model)
     manifest = replace(
         parent_manifest,
+        format_version=MANIFEST_VERSION,
         epoch=epoch,
         version=version,
         round_number=round_number,

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.repair import BlobRepair
 from mtfed.coordinator.blobs.replication import Replicator
@@ -16,7 +18,7 @@ from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableEr
 from mtfed.storage import records
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.metadata import MetadataStore
-from mtfed.storage.records import RoundState
+from mtfed.storage.records import METADATA_VERSION, RoundState
 from mtfed.storage.seed import apply_seed, read_seed
 
 _logger = logging.getLogger(__name__)
@@ -52,9 +54,10 @@ async def catch_up_replica(
         )
     await peers.update_addresses(view.replicas.values())
     key = records.REPLICA_PREFIX + configuration.name
-    incarnation = await store.commit_transaction(
-        conditions=view.get_conditions(key), puts={key: encode(peers.address)}
-    )
+    puts = {key: encode(peers.address)}
+    if view.federation.format_version < METADATA_VERSION:
+        puts[records.FEDERATION_KEY] = encode(replace(view.federation, format_version=METADATA_VERSION))
+    incarnation = await store.commit_transaction(conditions=view.get_conditions(key), puts=puts)
     if incarnation is None:
         raise UnavailableError(f"the key {key} changed while the incarnation was being raised")
     await view.attach_store(store)

@@ -1,6 +1,6 @@
 """The permanent record of each round: a manifest or a refusal."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Final, Literal
 
 from msgspec import UNSET, Meta, UnsetType
 
@@ -11,6 +11,7 @@ from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import MetricSummary, ValidationSummary
 
+MANIFEST_VERSION: Final = 2
 SNAPSHOT_INTERVAL = 16
 """Replicas have a snapshot of every version that is a multiple of this."""
 CHECKPOINT_INTERVAL = 256
@@ -81,7 +82,8 @@ class UpdateTree(Struct, frozen=True, kw_only=True):
 class Manifest(Struct, frozen=True, kw_only=True):
     """The contents of one version. Version 0 has no parent, step or updates. A migration has no updates."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = MANIFEST_VERSION
+    """Version 2 adds evaluations, forgetting, the header and the versioned `learning_state`."""
     epoch: PositiveCount
     version: Count
     round_number: Count

@@ -71,7 +71,7 @@ class FaultResult(Struct, frozen=True, kw_only=True):
 
 
 class SimulationReport(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     site_process_count: int
     replica_count: int
     metadata_store: str

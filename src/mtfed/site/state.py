@@ -19,6 +19,8 @@ from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.storage.files import create_directory, lock_directory, write_atomically
 
+StateVersion = Literal[1, 2, 3]
+
 
 class EpochNotAcceptedError(ConfigurationError):
     """The coordinator was restored from a backup, and the site's operator has not accepted that yet."""
@@ -27,8 +29,8 @@ class EpochNotAcceptedError(ConfigurationError):
 class StateFile(Struct, frozen=True, kw_only=True):
     """The contents of a file that `encode_file` writes and `read_file` verifies."""
 
-    format_version: Literal[1, 2, 3] = 2
-    """Version 2 adds the key `checksum`, the hash of the map without it. Only a ledger has 3."""
+    format_version: StateVersion = 2
+    """Version 2 adds the key `checksum`, the hash of the map without it. 3 adds fields to some files."""
 
 
 class Credential(Struct, frozen=True, kw_only=True):
@@ -100,11 +102,12 @@ class AnnouncedUrls(StateFile, frozen=True, kw_only=True):
 class PolicyCopy(StateFile, frozen=True, kw_only=True):
     """The policy that was last in force. An enrollment starts from it if site.toml is lost."""
 
+    format_version: StateVersion = 3
     policy: Policy
 
 
 def encode_file(value: StateFile) -> bytes:
-    fields = decode(encode(replace(value, format_version=3 if value.format_version == 3 else 2)), dict)
+    fields = decode(encode(replace(value, format_version=max(value.format_version, 2))), dict)
     return encode(fields | {"checksum": hash_bytes(encode(fields))})
 
 

@@ -7,7 +7,7 @@ Keys under `LIVE_PREFIX` are mutable and mirrored in every replica's memory. Key
 import enum
 import time
 from collections.abc import Container
-from typing import Literal, Self
+from typing import Final, Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, UnsetType, msgpack
@@ -71,6 +71,8 @@ CHANGE_PREFIX = "changes/"
 _COMMAND_PREFIX = "commands/"
 """The `CommandRecord`s of this epoch, by command ID. They are written once, and are in no backup."""
 
+METADATA_VERSION: Final = 2
+
 _RECEIPT_DECODER = msgpack.Decoder(Receipt | tuple[Receipt, ...])
 _MAXIMUM_DESCRIPTION_LENGTH = 8000
 _PENDING_ROUND_NUMBER = 10**12 - 1
@@ -78,8 +80,8 @@ _PENDING_ROUND_NUMBER = 10**12 - 1
 
 
 class FederationRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
-    """The version of all records in the metadata store."""
+    format_version: Literal[1, 2] = METADATA_VERSION
+    """The version of all records in the metadata store. A replica raises it before it writes any other."""
     epoch: PositiveCount
     definition_hash: Digest
     initial_snapshot_hash: Digest | None

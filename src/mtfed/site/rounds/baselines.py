@@ -2,8 +2,9 @@
 
 from mtfed.protocol.base import Name
 from mtfed.protocol.validation import Baseline
-from mtfed.site.state import StateFile
+from mtfed.site.state import StateFile, StateVersion
 
 
 class StoredBaselines(StateFile, frozen=True, kw_only=True):
+    format_version: StateVersion = 3
     tasks: dict[Name, Baseline] = {}

@@ -24,7 +24,7 @@ from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.rounds.upload import upload_update
-from mtfed.site.state import SiteState, StateFile, read_recomputable_file
+from mtfed.site.state import SiteState, StateFile, StateVersion, read_recomputable_file
 from mtfed.site.versions.store import VersionStore
 from mtfed.tasks.statistics import describe_scalars
 from mtfed.updates.encoding import TrainingResult, get_update_size
@@ -39,6 +39,7 @@ _CHARGED_CONFLICT_COUNTS = (1, 64, 512)
 class PendingUpdate(StateFile, frozen=True, kw_only=True):
     """Durable before the first piece leaves, so that a restarted site sends the same bytes."""
 
+    format_version: StateVersion = 3
     epoch: PositiveCount
     round_number: PositiveCount
     policy: Policy

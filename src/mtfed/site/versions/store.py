@@ -20,7 +20,7 @@ from mtfed.protocol.site_api import KnownVersion
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
-from mtfed.site.state import SiteState, StateFile, read_recomputable_file
+from mtfed.site.state import SiteState, StateFile, StateVersion, read_recomputable_file
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import create_directory
@@ -48,6 +48,7 @@ class DivergedHistoryError(VerificationError):
 class InstalledVersion(StateFile, frozen=True, kw_only=True):
     """Durable before the version is used, so that no restart takes the site back to an older one."""
 
+    format_version: StateVersion = 3
     epoch: PositiveCount
     """The accepted epoch. A restored cluster serves records of earlier epochs too."""
     record: VersionRecord
