@@ -20,6 +20,7 @@ import typer
 from polars.testing import assert_frame_equal
 
 from mtfed.protocol.cluster import PORT_COUNT
+from mtfed.protocol.definition import DEFINITION_VERSION
 
 _PROGRAM = Path(sys.executable).with_name("mtfed")
 _REPLICA_NAMES = ("replica-1", "replica-2", "replica-3")
@@ -111,6 +112,10 @@ def upgrade_federation(
             version = old.wait_for_status(lambda status: status["latest"]["version"] >= upgrade_version)
             old.report_version(version, "before the upgrade")
             old.run_command(f"predict export-{version} cohort/test --output-directory old-predictions")
+            old.run_command("admin pause")  # At continuous pace, retention would outrun the audit.
+            old.wait_for_status(lambda status: status["current_round"] is None)
+            old.run_command("audit")
+            old.run_command("admin resume")
             old.run_command("coordinator backup --output-directory old-backup")
 
         stack.enter_context(new.run_replicas())
@@ -125,9 +130,10 @@ def upgrade_federation(
         version = new.wait_for_status(lambda status: status["latest"]["version"] > last_version)
         new.report_version(version, "after the upgrade")
         new.run_command("coordinator backup --output-directory new-backup")
+        new.run_command(f"admin tag clinical {version}")
         new.run_command("admin retrain")
         new.report_version(version := new.wait_for_cycle(version), "after admin retrain")
-        path.write_text(path.read_text().replace("[model]\n", "[model]\nversion = 4\n"))
+        path.write_text(path.read_text().replace("[model]\n", f"[model]\nversion = {DEFINITION_VERSION}\n"))
         new.run_command(f"admin apply {path}")
         new.report_version(new.wait_for_cycle(version), "with the new encoder")
         new.run_command("admin pause")

@@ -200,7 +200,6 @@ def test_lending_fades_as_the_label_count_grows():
     [(1500, 0.09), (1000, 0.07), (500, 0.045)],
 )
 def test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak(label_count, minimum_skill):
-    """Release 0.4.0 has skills of 0.095, 0.082 and 0.05."""
     weights = 0.7 * WEIGHTS.sum(0)
     rows = draw_rows(BINARY, label_count, seed=5, weights=weights)
     head = fit_heads({"task": BINARY}, [split_rows(rows, 2)], round_count=12)["task"]
