@@ -2,7 +2,7 @@
 
 **Found by** the project's conformance check, in etcd's changelog. Neither was reproduced.
 
-**Why the minimum stays 3.5.30.** Debian's package is 3.5.30 and conda-forge's newest is 3.4.16, so a higher minimum could not be tested, and would refuse a Debian installation.
+**Why the minimum stays 3.5.30.** Debian's package is 3.5.30, and no later build was available, so a higher minimum could not be tested, and would refuse a Debian installation.
 `scripts/install_etcd` already prefers 3.5.36.
 
 | Bug | State |

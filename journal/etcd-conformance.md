@@ -1,6 +1,6 @@
 # Four assumptions about etcd disagreed with its source
 
-**Found by** a review of etcd's source, on constructed files. Each was then checked against the tags v3.5.30 to v3.7.5, and on a real member of 3.5.30. Debian has only that version and conda-forge 3.4.16, so 3.6 and 3.7 were read, not run.
+**Found by** a review of etcd's source, on constructed files. Each was then checked against the tags v3.5.30 to v3.7.5, and on a real member of 3.5.30. No later build was available, so 3.6 and 3.7 were read, not run.
 
 | Assumption | etcd's source | On a real member | Now |
 |---|---|---|---|

@@ -437,11 +437,11 @@ Most faults hit while a process is blocked at one of the 22 protocol steps, whic
 
 | Source | Promise | What the judge requires |
 |---|---|---|
-| Brief, P1 | No committed version is lost | Every version that any client read, listed, installed or claimed is in the final chain. All replicas serve the same rounds, with blobs of the right hash. No optimizer state is reset |
-| Brief, P2 | An update counts at most once, and is listed | Every acknowledged update is in its round's manifest or refusal, and none that got `late` or `conflict`. Each listed one was sent by that site, for that round, on the parent model, with those tasks. Each head lists exactly their sites |
-| Brief, P3 | Whole models, never backwards | All reads of the latest version are linearizable. Each download has its signed hash, and all sites have the same heads in a version. A site's version never falls, also across a restart |
-| Brief, P4 | A head below its quorum is stale and unchanged | Quorums follow from the sites' own registrations. A head below its quorum is stale, and has its parent's hash at the sites. Each version has half of the sites |
-| Brief, P5 | Only deltas and task metadata leave | Every key and string that a site sends is a digest, a site's or task's name, or a term of docs/privacy.md |
+| P1 | No committed version is lost | Every version that any client read, listed, installed or claimed is in the final chain. All replicas serve the same rounds, with blobs of the right hash. No optimizer state is reset |
+| P2 | An update counts at most once, and is listed | Every acknowledged update is in its round's manifest or refusal, and none that got `late` or `conflict`. Each listed one was sent by that site, for that round, on the parent model, with those tasks. Each head lists exactly their sites |
+| P3 | Whole models, never backwards | All reads of the latest version are linearizable. Each download has its signed hash, and all sites have the same heads in a version. A site's version never falls, also across a restart |
+| P4 | A head below its quorum is stale and unchanged | Quorums follow from the sites' own registrations. A head below its quorum is stale, and has its parent's hash at the sites. Each version has half of the sites |
+| P5 | Only deltas and task metadata leave | Every key and string that a site sends is a digest, a site's or task's name, or a term of docs/privacy.md |
 | Guarantees, P6 | Masks, and one release a round | Every segment's bytes are uniform, and all sites get the same three key holders. Each answers once, for the listed set, with nothing below a quorum or minimum |
 | Guarantees | Faults blame no correct site | No refusal but for lost key holders, the encoder's quorum or the class minimum. No suspension, unexpected error code, traceback or exit |
 | Deployment | Regions | Without a region and a replica, no round is refused, and each of the next three versions takes at most 15 s |

@@ -1,6 +1,6 @@
 # Tasks of one size lent each other nothing
 
-**Found in** the project's own records. The brief has related tasks lend each other strength, but a lender needed twice the borrower's events.
+**Found in** the project's own records. Related tasks must lend each other strength, but a lender needed twice the borrower's events.
 
 **Cause.** That threshold. Event counts are noisy, so near it a declared lender came and went, and the head's norm jumped between 3.4 and 2.7.
 

@@ -1,6 +1,6 @@
 # A head from an earlier encoder was called `converged`
 
-**Found by** an independent test of the model's answers, with the brief's own fault. Three of a task's seven sites crashed after version 4 and returned after the cycle. The head of version 4
+**Found by** an independent test of the model's answers, with the crash of a rare task's sites. Three of a task's seven sites crashed after version 4 and returned after the cycle. The head of version 4
 then stayed under the encoder of version 14, was not marked stale, and predicted up to 2.8 times the true risk.
 
 **Cause.** A validation round cleared the stale mark of any head that met its quorum, although it trains nothing. A `return` cycle needed twice the rate-weighted mean of the

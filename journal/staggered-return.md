@@ -1,6 +1,6 @@
 # Sites that returned one after another never reached the head
 
-**Found by** an independent test of the brief's failure. Of 3 crashed sites of 7, one returned and started a `return` cycle. The other
+**Found by** an independent test of the crash of a rare task's sites. Of 3 crashed sites of 7, one returned and started a `return` cycle. The other
 two returned after it and started nothing. The head was `converged`, and predicted 245 of 391 positives.
 
 **Cause.** After a `return` cycle, every label that had missed its training was taken for that of a site which only ever validates.

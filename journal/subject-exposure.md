@@ -80,7 +80,7 @@ class, and dividing each draw by its expected count, is unbiased and needs no lo
 
 ## Independent check
 
-A reviewer who wrote none of the code repeated the benchmark with "small" on two new cohorts of 12 sites: `hospital-holdout`
+An independent check repeated the benchmark with "small" on two new cohorts of 12 sites: `hospital-holdout`
 with seed 41 (10,000 candidates) and `sparse` with seed 42 (5,000). **The published figures hold, and so does the miss.**
 Each cell is the top-1% rate in training / left out after 10 rounds, for the delta statistic with the largest difference.
 The default has 40 trials, and the other policies 20.
