@@ -613,6 +613,13 @@ def test_a_repeated_column_of_a_wide_file_must_repeat_its_values(run_import):
     run_import("subject_id,time,BP,BP\n1,,120,120\n2,,,130\n", is_wide=True)
 
 
+@pytest.mark.parametrize("name", ["Total", "Grand total:", "合计"])
+def test_the_total_row_of_a_wide_file_is_no_subject(run_import, tmp_path, name):
+    summary = run_import(f"subject_id,time,HR\n1,,60\n2,,80\n{name},,140\n", is_wide=True)
+    assert read_rows(tmp_path) == [(1, None, "HR", 60, None), (2, None, "HR", 80, None)]
+    assert get_diagnostic_counts(summary)["skipped: total row"] == 1
+
+
 UNPIVOTED_EVENTS = f"{HEADER}1,,K,4\n1,,HR,NA\n2,,K,NA\n2,,HR,80\n"
 
 

@@ -215,6 +215,7 @@ def test_comments_and_unused_predicates_change_no_hash(tmp_path):
         (", label: b", "", "exactly one window needs `label`, but 0 have it"),
         ("code: B", "code: '???'", "the predicate 'b' has no code yet"),
         ("code: B", "cod: B", "unknown field `cod`"),
+        ("label: b", "label: high-b", "Expected a name of letters, digits and underscores"),
         ("b: {code: B}", "a: {code: B}", "a key is repeated"),
         ("code: B", "expr: 'or(a, b)'", "b refer to each other"),
         ("start: trigger", "start: end - 1h", "target.* refer to each other"),

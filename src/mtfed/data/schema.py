@@ -13,7 +13,7 @@ from mtfed.data.features import BIRTH_CODE
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.sources.csv.decimal_marks import DecimalMarkResolver
 from mtfed.data.sources.csv.numbers import parse_number
-from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, Readings, open_table
+from mtfed.data.sources.csv.table import MISSING_MARKERS, TOTAL_PATTERN, CsvTable, Readings, open_table
 from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.definition import FeatureKind, FeatureSpec
 from mtfed.protocol.errors import DataError
@@ -44,7 +44,7 @@ MAXIMUM_CODE_COUNT = 65_535
 # A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 # A footer of a table, such as a Markdown fence or a total row. An apostrophe makes it a code.
-_FOOTER = re.compile(r"[\W_]*(?:(?:grand )?totals?|sum|[合总]计)?[\W_]*", re.IGNORECASE)
+_FOOTER = re.compile(rf"[\W_]*(?:{TOTAL_PATTERN})?[\W_]*", re.IGNORECASE)
 # Text with three words, a date, a caption or a row count, and without the separator of MEDS codes.
 _FREE_TEXT = re.compile(
     r"(?!.*//).*?(?:\s\S+\s|\d[-/.年]\d\d?[-/.月]\d{1,4}|:\s|\uff1a|\d\s?(?:rows?|codes|条|行)\b)"

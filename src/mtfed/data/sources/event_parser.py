@@ -4,6 +4,7 @@ import polars as pl
 
 from mtfed.data.rules.calendar import is_placeholder_birth, is_placeholder_date
 from mtfed.data.sources.cells import is_missing, parse_identifiers, parse_result, record_remark, skip_rows
+from mtfed.data.sources.csv.table import TOTAL_PATTERN
 from mtfed.data.sources.dummy_dates import DummyDateCheck
 from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
@@ -58,7 +59,10 @@ class EventParser:
         file, summary = self._file, self._summary
         frame = cells.with_columns(**self._layout.select_row_fields())
         frame = skip_rows(summary, frame, is_missing(pl.col("identifier")), "no subject_id", "identifier")
-        if not self._layout.is_wide:
+        if self._layout.is_wide:
+            is_total = pl.col("identifier").str.contains(rf"(?i)^(?:{TOTAL_PATTERN})\W*$")
+            frame = skip_rows(summary, frame, is_total, "total row", "identifier")
+        else:
             frame = self._layout.select_results(frame)
             frame = skip_rows(
                 summary, frame, pl.col("name").is_in(["", "NULL", "\\N"]), "no code", "identifier"

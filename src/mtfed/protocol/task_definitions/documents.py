@@ -1,6 +1,7 @@
 """Reading and checking a definition. Its canonical JSON text is sent to the sites, which accept its hash."""
 
 import graphlib
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -43,7 +44,8 @@ def read_definition(path: Path) -> str:
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
     except (yaml.YAMLError, msgspec.ValidationError, ValueError, RecursionError) as error:
-        raise ConfigurationError(f"{path} is no task definition: {error}") from error
+        cause = re.sub(r"`str` matching regex '.*'", "a name of letters, digits and underscores", str(error))
+        raise ConfigurationError(f"{path} is no task definition: {cause}") from error
     predicates = {name: item for name, item in definition.predicates.items() if name in used}
     text = msgspec.json.encode(replace(definition, predicates=predicates), order="sorted").decode()
     if len(text) > MAXIMUM_DEFINITION_LENGTH:

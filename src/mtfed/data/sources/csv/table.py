@@ -21,6 +21,8 @@ MISSING_MARKERS = frozenset(
     ["", "-", "--", ".", "\\n", "na", "n/a", "#n/a", "nan", "nat", "<na>", "none", "null"]
 )
 """In lower case: what spreadsheets, databases, R and pandas write for an absent number or time."""
+TOTAL_PATTERN = "(?:grand )?totals?|sum|[合总]计"
+"""In lower case: the first cell of a spreadsheet's total row."""
 
 Readings = tuple[T | None, T | None]
 """A cell's value under each of two conventions, or None where the convention does not fit."""
