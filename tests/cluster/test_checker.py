@@ -41,6 +41,7 @@ def assert_reported(violations, promise, *fragments):
     [
         ("losing_versions", "P1", ["blob step/1/", "do not rebuild", "was served, then replaced"]),
         ("serving_old_data", "P3", ["as the latest version after", "was served with other bytes"]),
+        ("serving_an_old_download", "P3", ["the step of version 2 was served with other bytes"]),
     ],
 )
 async def test_a_broken_replica_is_caught(module, promise, fragments, tmp_path):

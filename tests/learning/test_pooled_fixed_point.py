@@ -8,7 +8,6 @@ import pytest
 from scipy.special import expit
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning.directive import get_state
 from mtfed.model.training import sampling
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
@@ -132,11 +131,9 @@ def train_beside_a_third_site(directory, third_site, *, round_count):
     return federation, datasets
 
 
-@pytest.mark.parametrize(
-    ("missed_round_count", "lowest_ratio", "tolerance"), [(1, 0.88, 0.12), (6, 0.8, 0.05)]
-)
+@pytest.mark.parametrize(("missed_round_count", "tolerance"), [(1, 0.12), (6, 0.05)])
 def test_a_site_with_most_positives_that_misses_the_last_rounds_hardly_moves_the_mean(
-    tmp_path, missed_round_count, lowest_ratio, tolerance
+    tmp_path, missed_round_count, tolerance
 ):
     third_site = create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)
     federation, datasets = train_beside_a_third_site(
@@ -144,12 +141,9 @@ def test_a_site_with_most_positives_that_misses_the_last_rounds_hardly_moves_the
     )
     ratio = compute_mean_ratio(federation, "a", datasets)
     finish_cycle(federation, absent_sites={"site-00"})
-    assert compute_mean_ratio(federation, "a", datasets) > lowest_ratio * ratio
+    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
     federation.run_round()
-    # The comparison can keep the served model, which is now about as good. So the test reads the challenger.
-    while get_state(federation.open_round()).cycle.phase not in ("comparison", "validation"):
-        federation.run_round()
-    federation.model = federation.model.trained
+    finish_cycle(federation)
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=tolerance)
 
 
@@ -166,7 +160,7 @@ def test_a_site_with_far_higher_labels_that_leaves_hardly_moves_a_regressions_me
     )
 
 
-@pytest.mark.parametrize("round_count", [5, 8])
+@pytest.mark.parametrize("round_count", [3, 5, 8])
 def test_the_absence_of_a_site_whose_codes_explain_its_positives_leaves_the_others_calibrated(
     tmp_path, round_count
 ):

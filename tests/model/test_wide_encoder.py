@@ -19,7 +19,7 @@ from tests.model.subspace_training import CODE_COUNT, create_features, measure_e
 from tests.model.training_setup import create_schema
 
 GATE_COUNT = 3 * 1024
-TOLERANCES = {"float32": 1e-4, "int8": 4 / INPUT_LIMIT}
+TOLERANCES = {"float32": 1e-4, "int8": 2.5 / INPUT_LIMIT}
 """Each factor of a product is rounded to 1 / `INPUT_LIMIT` of the largest in its row, or finer."""
 
 
