@@ -15,14 +15,15 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from benchmarks.faults.independent.deployment import Deployment, format_site_name
-from benchmarks.faults.independent.episodes import FaultInjector
+from benchmarks.faults.independent.deployment import TAG, Deployment, format_site_name
+from benchmarks.faults.independent.feature_episodes import FeatureInjector
+from benchmarks.faults.independent.feature_judge import FeatureJudge
 from benchmarks.faults.independent.forgeries import judge_forgeries
-from benchmarks.faults.independent.judge import Judge
 from benchmarks.faults.independent.network import Network
 from benchmarks.faults.independent.observer import Observer
-from benchmarks.faults.independent.processes import Service, Supervisor
+from benchmarks.faults.independent.processes import Service, Supervisor, wait_until
 from benchmarks.faults.independent.records import EventLog, read_record
+from benchmarks.faults.independent.scoring import SERVER_ADDRESS, ScoringClient
 
 _REPLICAS = ("replica-1", "replica-2", "replica-3")
 _SITE_NICENESS = 10
@@ -80,20 +81,41 @@ def run_on_one_machine(arguments: argparse.Namespace) -> int:
             service, namespace_path=namespace_path, breakpoint_directory=breakpoint_directory
         )
     observer = Observer(deployment)
-    injector = FaultInjector(deployment, observer, network)
+    injector = FeatureInjector(deployment, observer, network)
     episodes = injector.list_episodes()
-    names = arguments.episodes or injector.generator.sample([*episodes, "idle"], len(episodes) + 1)
+    names = arguments.episodes or [
+        "rare-sites-training",  # Here it hits the first cycle, and later a challenger.
+        *injector.generator.sample([*episodes, "idle"], len(episodes) + 1),
+    ]
     episodes |= {"idle": injector.wake_idle_federation, "majority-rollback": injector.roll_back_all_disks}
     try:
         selected_episodes = [episodes[name] for name in names]
         supervisor.start_services(*_REPLICAS)
         deployment.enroll_sites(directory / "sites", range(arguments.site_count))
-        supervisor.start_services(*regions)
+        site, site_directory = deployment.serving_site, directory / "sites"
+        supervisor.services["server"] = Service(
+            [
+                "serve",
+                "--tag",
+                TAG,
+                "--shared",
+                "--listen",
+                SERVER_ADDRESS,
+                "--state-directory",
+                site_directory / site,
+            ],
+            record_directory / "server.log",
+        )
+        supervisor.start_services(*regions, "server")
+        client = ScoringClient(supervisor.log, site_directory / "cohort" / "sites" / site)
         observer.wait_for_versions(2, 600)
         for run_episode in selected_episodes:
             run_episode()
             injector.recover_federation()
         observer.record_final_state()
+        wait_until(lambda: client.version == observer.tagged_version, 120)
+        client.stop_requests()
+        deployment.audit_sites(site_directory, list(regions))
     finally:
         supervisor.kill_services(*supervisor.services)
     supervisor.record_tracebacks()
@@ -109,7 +131,7 @@ def prepare_machines(arguments: argparse.Namespace) -> int:
 
 
 def run_sites(arguments: argparse.Namespace) -> int:
-    """Run until SIGTERM. After a crash of the machine, the same command continues."""
+    """Run until SIGTERM, and then audit. After a crash of the machine, the same command continues."""
     indexes, state_directory = range(*arguments.range), arguments.state_directory.resolve()
     deployment = create_deployment(arguments, arguments.record_directory, f"machine-{indexes[0]}")
     if not state_directory.exists():
@@ -127,6 +149,7 @@ def run_sites(arguments: argparse.Namespace) -> int:
     finally:
         supervisor.kill_services(*supervisor.services)
         supervisor.record_tracebacks()
+        deployment.audit_sites(state_directory, list(supervisor.services))
     return 0
 
 
@@ -143,7 +166,7 @@ def print_verdict(
     directories: list[Path], *, clock_error_seconds: float = 0, has_forgeries: bool = False
 ) -> int:
     record = read_record(directories)
-    judge = Judge(record, clock_error_seconds=clock_error_seconds)
+    judge = FeatureJudge(record, clock_error_seconds=clock_error_seconds)
     judge.check_promises()
     print(judge.format_report(), flush=True)
     outcomes = dict(judge_forgeries(record)) if has_forgeries else {}

@@ -7,10 +7,15 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.faults.independent.cohort import DERIVED_TASKS, extend_site_data
 from benchmarks.faults.independent.processes import Supervisor, wait_until
+from benchmarks.faults.independent.records import AUDIT_SUFFIX
 
 REGION_COUNT = 3
+TAG = "clinical"
 _PARALLEL_ENROLLMENT_COUNT = 6
+_BUDGET_SITE_INTERVAL = 4
+_AUDITED_SITE_COUNT = 6
 
 
 def format_site_name(index: int) -> str:
@@ -41,6 +46,17 @@ class Deployment:
             for index in range(self.site_count)
         }
 
+    @property
+    def serving_site(self) -> str:
+        return format_site_name(0)
+
+    @property
+    def budgets(self) -> dict[str, dict[str, float]]:
+        """By site. The first budget lasts one cycle, and the others the whole run."""
+        first_site, *sites = list(self.regions)[2::_BUDGET_SITE_INTERVAL]
+        budget = {"epsilon": 8.0, "delta": 1e-6}
+        return {first_site: budget, **dict.fromkeys(sites, budget | {"round_count": 2000})}
+
     def run_admin_command(self, *arguments: object, is_required: bool = True) -> bool:
         options = ("--admin-directory", self.admin_directory)
         return self.supervisor.run_command(*arguments, *options, is_required=is_required)
@@ -52,6 +68,7 @@ class Deployment:
             path,
             pace="continuous",
             minimum_site_count=self.site_count,
+            tasks=msgspec.toml.decode(path.read_bytes())["tasks"] | DERIVED_TASKS,
             sites={site: {"region": region} for site, region in self.regions.items()},
             training={} if step_count is None else {"step_count": step_count},
         )
@@ -66,8 +83,16 @@ class Deployment:
         """Write the sites' data to `directory / "cohort"`, and their state to `directory / SITE`."""
         self._synthesize_sites(directory / "cohort", indexes)
         sites = list(map(format_site_name, indexes))
+        for index, site in zip(indexes, sites, strict=True):
+            extend_site_data(directory / "cohort" / "sites" / site, seed=1000 * self.seed + index)
         if not wait_until(lambda: self.run_admin_command("versions", is_required=False), 600, 2):
             raise RuntimeError("the replicas do not answer within 600 s")
+        self.invite_sites(directory, sites)
+        for site in self.budgets.keys() & sites:
+            update_toml(directory / site / "site.toml", policy={"privacy_budget": self.budgets[site]})
+
+    def invite_sites(self, directory: Path, sites: Sequence[str]) -> None:
+        """Invite and enroll `sites`, whose data exists."""
         self.run_admin_command("admin", "invite", *sites, "--output-directory", directory / "invitations")
 
         def enroll_site(site: str) -> None:
@@ -79,6 +104,12 @@ class Deployment:
 
         with ThreadPoolExecutor(_PARALLEL_ENROLLMENT_COUNT) as executor:
             list(executor.map(enroll_site, sites))
+
+    def audit_sites(self, directory: Path, sites: Sequence[str]) -> None:
+        """Run `mtfed site audit` at some of `sites`, and record the proofs that it gets."""
+        for site in sites[:: max(1, self.site_count // _AUDITED_SITE_COUNT)]:
+            arguments = ("site", "audit", "--state-directory", directory / site)
+            self.supervisor.run_command(*arguments, is_required=False, client=site + AUDIT_SUFFIX)
 
     def _synthesize_sites(self, directory: Path, indexes: range) -> None:
         self.supervisor.run_command(

@@ -19,7 +19,7 @@ from benchmarks.faults.independent.deployment import Deployment, update_toml
 from benchmarks.faults.independent.network import Network
 from benchmarks.faults.independent.observer import Observer
 from benchmarks.faults.independent.processes import send_signal, wait_until
-from benchmarks.faults.independent.records import COPY_SUFFIX, get_site, read_record
+from benchmarks.faults.independent.records import COPY_SUFFIX, read_record
 from mtfed.runtime.failpoints import Failpoint
 
 PROGRESS_TIMEOUT_SECONDS = 120
@@ -58,7 +58,6 @@ class FaultInjector:
             **vary_episode(
                 "partition", self.partition_network, "leader", "minority", "pair", "inbound", "all"
             ),
-            "rare-sites": self.kill_rare_sites,
             "key-holders": self.kill_key_holders,
             "site-copies": self.run_sites_twice,
             "overlap": self.overlap_faults,
@@ -87,7 +86,7 @@ class FaultInjector:
             self.supervisor.start_services(*self.supervisor.services)
             self.observer.wait_until_ready(*self.replicas)
             self.observer.wait_for_versions(1, PROGRESS_TIMEOUT_SECONDS)
-            expected_count = 0.9 * self.deployment.site_count
+            expected_count = 0.9 * (self.deployment.site_count - 1)  # One site spends its budget.
             wait_until(
                 lambda: self.observer.count_latest_updates() >= expected_count,
                 2 * PROGRESS_TIMEOUT_SECONDS,
@@ -275,19 +274,6 @@ class FaultInjector:
     def list_site_exchanges(self) -> list[dict]:
         return read_record([self.deployment.directory / "record"])["exchange"]
 
-    def kill_rare_sites(self) -> None:
-        task_sites: dict[str, set[str]] = {}
-        for exchange in self.list_site_exchanges():
-            for task in exchange.get("label_counts", ()):
-                task_sites.setdefault(task, set()).add(get_site(exchange))
-        task, sites = min(task_sites.items(), key=lambda item: len(item[1]))
-        names = self.generator.sample(sorted(sites), len(sites) // 3 + 1)
-        with self.hold_at_step("site.assigned"):
-            self.supervisor.kill_services(*names)
-        self.expect_progress(
-            f"{len(names)} of the {len(sites)} sites of {task} crashed after their assignment"
-        )
-
     def kill_key_holders(self) -> None:
         holders = [
             item["assignment"]["holders"] for item in self.list_site_exchanges() if "assignment" in item
@@ -351,20 +337,22 @@ class FaultInjector:
         with ThreadPoolExecutor(len(faults)) as executor:
             list(executor.map(repeat_fault, faults))
 
+    def wait_until_idle(self) -> None:
+        """Let the cycle end, and any that follows it without a command."""
+        self.observer.stop_commands()
+        validation_round_count = 0
+        while validation_round_count < 10:
+            is_training = self.observer.status["cycle"]["state"] == "training"
+            if not self.observer.wait_for_versions(1, _IDLE_SECONDS / (1 if is_training else 2)):
+                return
+            validation_round_count = 0 if is_training else validation_round_count + 1
+
     def wake_idle_federation(self) -> None:
-        """Let the cycle end. The idle leader is lost, and a restarted site must then cause a round."""
-        self.observer.is_retraining = False
-        while (
-            self.observer.wait_for_versions(1, _IDLE_SECONDS)
-            and self.observer.status["cycle"]["state"] == "training"
-        ):
-            pass
-        for _ in range(10):
-            if not self.observer.wait_for_versions(1, _IDLE_SECONDS / 2):
-                break
+        """The idle leader is lost, and a restarted site must then cause a round."""
+        self.wait_until_idle()
         with self.record_interval("idle", "the cycle has ended"):
             time.sleep(_IDLE_SECONDS / 2)
-        site = self.generator.choice(list(self.deployment.regions))
+        site = self.generator.choice(sorted(self.deployment.regions.keys() - self.deployment.budgets))
         self.supervisor.kill_services(leader := self.order_replicas()[0], site)
         with self.record_interval("wake", f"the idle leader {leader} crashed, and {site} restarted"):
             self.supervisor.start_services(site)

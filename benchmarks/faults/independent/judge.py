@@ -70,6 +70,20 @@ class Judge:
         """Return the site, digest and tasks of each update in the round's manifest or refusal."""
         return self.rounds[round_number]["receipts"] if round_number in self.rounds else []
 
+    def is_within_own_interval(self, name: str, time: float) -> bool:
+        """Return whether an episode allows the service `name` to exit at `time`."""
+        return any(
+            interval.get("name") == name and interval["start"] < time < interval["end"] + 10
+            for interval in self.record["interval"]
+        )
+
+    def list_refusals_within(self, interval: Event) -> list[str]:
+        return [
+            item["refusal"]
+            for item in self.rounds.values()
+            if item["refusal"] and interval["start"] < item["finished_at"] < interval["end"]
+        ]
+
     def _check_chain(self) -> None:
         self.require(len(self.versions) > 1, "P1", "the record has no version")
         self.require(sorted(self.rounds) == list(range(len(self.rounds))), "P1", "a round has no result")
@@ -192,7 +206,10 @@ class Judge:
                 )
         for item in self.record["error"]:
             subject = f"{item['client']} got `{item['code']}` for {item['path']} at {item['end']:.2f}"
-            self.require(item["code"] in _ERRORS_OF_FAULTS, "protocol", subject)
+            is_revoked = item["code"] == "revoked" and self.is_within_own_interval(
+                get_site(item), item["end"]
+            )
+            self.require(item["code"] in _ERRORS_OF_FAULTS or is_revoked, "protocol", subject)
             if item["path"] == "upload" and item["code"] in ("late", "conflict", "not_member"):
                 self.require(
                     item["digest"] not in round_numbers, "P2", f"{subject}, but the update is listed"
@@ -204,6 +221,11 @@ class Judge:
             for task in item.get("label_counts", ()):
                 task_sites[task].add(get_site(item))
         site_count = len(set().union(*task_sites.values()))
+        departure_times = {
+            get_site(item): item["start"]
+            for item in reversed(self.record["exchange"])
+            if "privacy_budget_spent" in item.get("excluded_tasks", {}).values()
+        }
         for version, result in self.versions.items():
             if not version:
                 continue
@@ -218,10 +240,17 @@ class Judge:
                     sorted(site for site, _, tasks in receipts if task in tasks),
                     f"{task} in version {version}",
                 )
-                quorum = min(30, max(2, math.ceil(2 * len(task_sites[task]) / 3)))
-                self.require(
-                    head["quorum"] == quorum, "P4", f"{subject} has the quorum {head['quorum']}, not {quorum}"
+                # A site leaves with its spent budget, from the round that is planned next.
+                quorum, plan_times = (
+                    head["quorum"],
+                    (self.versions[max(version - 2, 0)]["finished_at"], result["finished_at"]),
                 )
+                member_counts = [
+                    sum(departure_times.get(site, math.inf) > time for site in task_sites[task])
+                    for time in plan_times
+                ]
+                quorums = {min(30, max(2, math.ceil(2 * count / 3))) for count in member_counts}
+                self.require(quorum in quorums, "P4", f"{subject} has the quorum {quorum}, not {quorums}")
                 is_correct = (
                     head["is_stale"]
                     if len(sites) < quorum
@@ -243,7 +272,11 @@ class Judge:
                     "P2",
                     f"{subject} lists other sites than sent it",
                 )
-                if head["is_stale"] and {version - 1, version} <= self.head_hashes.keys():
+                if (
+                    head["is_stale"]
+                    and not manifest["is_forgetting"]
+                    and {version - 1, version} <= self.head_hashes.keys()
+                ):
                     self.check_counts["stale heads"] += 1
                     self.require(
                         self.head_hashes[version].get(task) == self.head_hashes[version - 1].get(task),
@@ -346,11 +379,8 @@ class Judge:
 
     def _check_health(self) -> None:
         for item in self.record["exit"]:
-            intervals = [
-                interval for interval in self.record["interval"] if interval.get("name") == item["name"]
-            ]
             self.require(
-                any(interval["start"] < item["end"] < interval["end"] + 10 for interval in intervals),
+                self.is_within_own_interval(item["name"], item["end"]),
                 "health",
                 f"{item['name']} exited by itself: {item['output']}",
             )
@@ -378,7 +408,7 @@ class Judge:
                 if start < time <= end + self.clock_error_seconds
             }
             if rule == "outage":
-                self._judge_outage(interval, list(times.values()))
+                self._judge_outage(interval, times)
             elif rule == "halt":
                 self._judge_halt(interval, list(times.values()))
             elif rule == "idle":
@@ -388,33 +418,31 @@ class Judge:
                     len(self.versions[version]["receipts"]) for version in times if version in self.versions
                 ]
                 self.require(
-                    max(update_counts, default=0) >= 0.9 * len(self.regions),
+                    max(update_counts, default=0) >= 0.9 * (len(self.regions) - 1),
                     "progress",
                     f"no version has nine tenths of the sites from {start:.0f} to {end:.0f}",
                 )
-            elif rule != "exit":
+            elif rule not in ("exit", "revision"):
                 self.require(
                     len(times) >= (1 if rule == "wake" else 2),
                     "progress",
                     f"{len(times)} versions in {end - start:.0f} s: {subject}",
                 )
 
-    def _judge_outage(self, interval: Event, times: list[float]) -> None:
+    def _judge_outage(self, interval: Event, times: dict[int, float]) -> None:
         """The first version can be that of a sealed round, so the limit applies to the next two as well."""
         start, subject = interval["start"], interval["description"]
-        gaps = [later - earlier for earlier, later in itertools.pairwise([start, *times[:3]])]
+        gaps = [later - earlier for earlier, later in itertools.pairwise([start, *list(times.values())[:3]])]
         earlier_times = sorted(time for time in self.version_times.values() if time <= start)[-2:]
         self.notes.append(
             f"{subject}: versions after {' + '.join(f'{gap:.1f}' for gap in gaps)} s; "
             f"the previous round took {earlier_times[-1] - earlier_times[0]:.1f} s"
         )
         self.require(len(gaps) >= 2, "progress", f"{len(gaps)} versions after the {subject}")
-        self.require(max(gaps, default=0) <= OUTAGE_LIMIT_SECONDS, "outage time", self.notes[-1])
-        refusals = [
-            item["refusal"]
-            for item in self.rounds.values()
-            if item["refusal"] and start < item["finished_at"] < interval["end"]
-        ]
+        for version, gap in zip(times, gaps, strict=False):
+            if not self.versions[version]["manifest"]["evaluation"]:  # Its sites read all their events again.
+                self.require(gap <= OUTAGE_LIMIT_SECONDS, "outage time", self.notes[-1])
+        refusals = self.list_refusals_within(interval)
         self.require(not refusals, "regions", f"the {subject} refused a round: {refusals}")
 
     def _judge_halt(self, interval: Event, times: list[float]) -> None:

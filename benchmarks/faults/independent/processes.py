@@ -103,16 +103,21 @@ class Supervisor:
         self._processes: dict[str, multiprocessing.Process] = {}
         threading.Thread(target=self._restart_services, daemon=True).start()
 
-    def run_command(self, *arguments: object, is_required: bool = True) -> bool:
-        """Return whether `mtfed` succeeded. If it `is_required`, a failure raises `RuntimeError`."""
+    def run_command(self, *arguments: object, is_required: bool = True, client: str | None = None) -> bool:
+        """Return whether `mtfed` succeeded. If it `is_required`, a failure raises `RuntimeError`.
+
+        With a `client`, the command's traffic is recorded under that name.
+        """
         start = time.time()
         with tempfile.NamedTemporaryFile("r") as file:
-            process = _start_child("command", Service(arguments, Path(file.name)))
+            process = _start_child(
+                client or "command", Service(arguments, Path(file.name), client and self.log.directory)
+            )
             if not wait_until(lambda: _get_exit_status(process) is not None, 600):
                 process.kill()
-            output = " ".join(file.read().split())[-3000:]
+            output = " ".join(file.read().split())[-20_000:]
         words, status = list(map(str, arguments)), _get_exit_status(process)
-        self.log.append_event("command", start=start, arguments=words[:3], status=status, output=output)
+        self.log.append_event("command", start=start, arguments=words[:4], status=status, output=output)
         if is_required and status != 0:
             raise RuntimeError(f"`mtfed {' '.join(words)}` exited with status {status}: {output}")
         return status == 0

@@ -13,10 +13,11 @@ Record = dict[str, list[Event]]
 """The events of each kind."""
 COPY_SUFFIX = "-copy"
 """It ends the name of a second process of a site."""
+AUDIT_SUFFIX = "-audit"
 
 
 def get_site(event: Event) -> str:
-    return event["client"].removesuffix(COPY_SUFFIX)
+    return event["client"].removesuffix(COPY_SUFFIX).removesuffix(AUDIT_SUFFIX)
 
 
 class EventLog:
@@ -24,7 +25,7 @@ class EventLog:
 
     def __init__(self, directory: Path, client: str) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        self.client = client
+        self.directory, self.client = directory, client
         self._descriptor = os.open(directory / f"{client}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
     def append_event(self, kind: str, /, **fields: Any) -> None:

@@ -12,10 +12,19 @@ import numpy as np
 from blake3 import blake3
 from msgspec import msgpack
 
-from benchmarks.faults.independent.records import Event, EventLog
+from benchmarks.faults.independent.records import Event, EventLog, get_site
 
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
-_LOGGED_REQUEST_FIELDS = ("round_number", "digest", "label_counts")
+_LOGGED_REQUEST_FIELDS = (
+    "round_number",
+    "version",
+    "digest",
+    "label_counts",
+    "noisy_counts",
+    "excluded_tasks",
+    "budget_spending",
+    "release_cost",
+)
 
 
 def is_uniform(data: bytes) -> bool:
@@ -41,6 +50,24 @@ def summarize_payload(payload: Event) -> Event:
     }
 
 
+def summarize_proof(response: Event, site: str) -> Event:
+    """Follow the Merkle path of the site's leaf, as docs/protocol.md describes it."""
+    tree, proof = msgpack.decode(response["header"])["update_tree"], response["proof"]
+    index = int.from_bytes(blake3(site.encode()).digest(4)) >> (32 - tree["depth"])
+    digest = blake3(b"\0" + proof["leaf"]).digest()
+    for height, sibling in enumerate(proof["siblings"]):
+        digest = blake3(b"\1" + (sibling + digest if index >> height & 1 else digest + sibling)).digest()
+    return {
+        "header_hash": blake3(response["header"]).hexdigest(),
+        "has_root": (digest.hex(), len(proof["siblings"])) == (tree["root"], tree["depth"]),
+        "entries": [
+            [[update["receipt"]["digest"] for update in updates], sorted(weights), sorted(withheld_tasks)]
+            for entry_site, updates, weights, withheld_tasks in msgpack.decode(proof["leaf"])
+            if entry_site == site
+        ],
+    }
+
+
 def summarize_response(response: Event) -> Event:
     summary: Event = {}
     if latest := response.get("latest"):
@@ -55,6 +82,7 @@ def summarize_response(response: Event) -> Event:
             "round_number": assignment["round_number"],
             "base_version": assignment["base_version"],
             "is_training": assignment.get("code") is not None,
+            "finished_outputs": sorted(assignment["directive"].get("finishing_states", ())),
             "holders": [holder["site_id"] for holder in terms["key_holders"]],
             "quorums": {name: segment["quorum"] for name, segment in terms["segments"].items()},
         }
@@ -95,6 +123,9 @@ class TrafficRecorder:
             content_range = dict(head.headers).get(b"content-range", b"")
             if head.status_code == 200 or content_range.endswith(b"/%d" % len(body)):
                 self._log.append_event("download", **request, body_hash=blake3(body).hexdigest())
+        elif request["path"] == "proof":
+            summary = summarize_proof(msgpack.decode(body), get_site({"client": self._log.client}))
+            self._log.append_event("proof", **request, **summary)
         else:
             response = msgpack.decode(body)
             if (summary := summarize_response(response)) or request["path"] == "tasks":
@@ -106,7 +137,8 @@ class TrafficRecorder:
     def _record_piece(self, piece: Event) -> None:
         digest, offset = piece["digest"], piece["offset"]
         if digest not in self._uploads:
-            self._log.append_event("upload", round_number=piece["round_number"], digest=digest)
+            fields = {name: piece[name] for name in _LOGGED_REQUEST_FIELDS if name in piece}
+            self._log.append_event("upload", **fields)
             self._uploads[digest] = bytearray(self._prefix)
         data = self._uploads[digest]
         if data is None or not piece["data"] or offset > len(data):
