@@ -5,6 +5,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from pathlib import Path
 
 from benchmarks.faults.independent.cohort import DERIVED_TASKS
 from benchmarks.faults.independent.judge import Judge
@@ -169,8 +170,24 @@ class FeatureJudge(Judge):
                 "proofs",
                 f"the proof for {site} contradicts version {proof['version']}",
             )
+
+    def _check_site_audits(self) -> None:
+        """An audit reports exactly the applied updates that only a copy of its site has sent."""
         for command in self.list_commands("site", "audit"):
-            self.require(command["status"] == 0, "proofs", f"a site's audit failed: {command['output']}")
+            site = Path(command["arguments"][3]).name
+            sent_digests = {item["digest"] for item in self.record["upload"] if item["client"] == site}
+            expected = {
+                digest
+                for result in self.versions.values()
+                for name, digest, _ in result["receipts"]
+                if name == site and digest not in sent_digests
+            }
+            reported = set(re.findall("[0-9a-f]{64}", command["output"]))
+            self.require(
+                (reported, command["status"]) == (expected, int(bool(expected))),
+                "proofs",
+                f"the audit of {site} should report {len(expected)} updates: {command['output']}",
+            )
 
     def _check_budgets(self) -> None:
         """Each applied update has paid for its own part of a total that stays within the site's ε."""

@@ -208,6 +208,7 @@ _FORGERIES: dict[str, tuple[str, Callable[[Record], object]]] = {
         "proofs",
         lambda record: next(item for item in record["proof"] if item["entries"]).update(entries=[]),
     ),
+    "an audit misses an update": ("proofs", lambda record: record["upload"].clear()),
     "updates share their cost": (
         "budgets",
         lambda record: _edit_spending(record, lambda cost: min(cost, 0.2)),
