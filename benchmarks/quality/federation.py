@@ -29,15 +29,7 @@ from mtfed.site.configuration import Policy
 from mtfed.storage.files import write_atomically
 from mtfed.updates.encoding import TrainingResult
 
-_CHECKPOINT_ATTRIBUTES = (
-    "model",
-    "manifest",
-    "anchors",
-    "baselines",
-    "retraining_count",
-    "_round_number",
-    "_anchor_versions",
-)
+_CHECKPOINT_ATTRIBUTES = ("model", "manifest", "anchors", "baselines", "retraining_count", "_anchor_versions")
 _FROZEN_STEP_FACTOR = 1e-12
 """A step scale must be positive. Such a step is below the resolution of float32."""
 
@@ -173,11 +165,14 @@ class BenchmarkFederation(InProcessFederation):
     def save_checkpoint(self, path: Path) -> None:
         state = {name: getattr(self, name) for name in _CHECKPOINT_ATTRIBUTES}
         state["_optimizer_state"] = None if self._optimizer_state is None else bytes(self._optimizer_state)
+        state["_round_number"] = self.round.round_number
         write_atomically(path, pickle.dumps(state))
 
     def load_checkpoint(self, path: Path) -> None:
         """Continue from the version in `path`, with this federation's own sites and settings."""
-        vars(self).update(pickle.loads(path.read_bytes()))
+        state = pickle.loads(path.read_bytes())
+        self.round = replace(self.round, round_number=state.pop("_round_number"))
+        vars(self).update(state)
 
 
 def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Settings:

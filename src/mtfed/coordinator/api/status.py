@@ -28,7 +28,7 @@ from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.quorums import list_unchecked_sites
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.coordinator.rounds import round_logic
+from mtfed.coordinator.rounds import transitions
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_state
@@ -144,7 +144,7 @@ class StatusReporter:
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
-            required_site_count=round_logic.get_required_site_count(record, settings, is_masked=is_masked),
+            required_site_count=transitions.get_required_site_count(record, settings, is_masked=is_masked),
             cycle=_describe_cycle(get_state(plan) if current_round and plan else state, settings),
             retraining_count=settings.retraining_count or 0,
             removed_tasks=settings.removed_tasks,

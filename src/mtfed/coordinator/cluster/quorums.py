@@ -1,4 +1,4 @@
-"""The quorums of the next round. Pure functions.
+"""The members and the quorums of the next round. Pure functions.
 
 A default quorum follows the sites that count toward it, which each site's `QuorumTasks` list. They only grow,
 with two exceptions: the administrator starts a new generation, or the site itself states that it does not
@@ -10,8 +10,25 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, select_members
+from mtfed.protocol.masking import MINIMUM_MASKED_SITE_COUNT
 from mtfed.protocol.rounds import Quorums
 from mtfed.storage.records import RoundRecord, SettingsRecord, SiteRecord
+
+
+def select_round_members(
+    sites: Mapping[str, SiteRecord],
+    record: SettingsRecord,
+    *,
+    minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT,
+) -> tuple[dict[str, dict[str, int]], bool]:
+    """Return the label counts of the next round's members, and whether that round is masked."""
+    return select_members(
+        record.settings,
+        {site_id: {} if site.is_revoked else site.label_counts for site_id, site in sites.items()},
+        {site_id: site.masked_only_tasks for site_id, site in sites.items()},
+        suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
+        minimum_masked_count=minimum_masked_count,
+    )
 
 
 def release_stated_tasks(site: SiteRecord, record: SettingsRecord) -> SiteRecord:

@@ -3,23 +3,8 @@
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
-_QUIET_ROUND_COUNT = 2
-"""The sites' label checks need the second one."""
 _IDLE_ROUND_SECONDS = 600.0
 """An idle federation has rounds this far apart at least. They show absences, and end a cycle's deferral."""
-
-
-def count_quiet_rounds(previous: RoundRecord, *, is_validation: bool, changed_revision: int) -> int:
-    """Return the `quiet_round_count` of the round after `previous`."""
-    is_committed = previous.latest.round_number == previous.round_number
-    is_quiet = is_validation and is_committed and changed_revision <= previous.planned_revision
-    return previous.quiet_round_count + 1 if is_quiet else 0
-
-
-def starts_idling(previous: RoundRecord, record: SettingsRecord, *, quiet_round_count: int) -> bool:
-    """Return whether to postpone the next round. One who sets `last_version` waits for that version."""
-    is_unbounded = record.settings.pace == "continuous" and record.settings.last_version is None
-    return is_unbounded and quiet_round_count > _QUIET_ROUND_COUNT and not previous.is_idle
 
 
 def get_seconds_to_next_round(

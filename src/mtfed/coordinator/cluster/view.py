@@ -10,7 +10,6 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import select_members
 from mtfed.coordinator.cluster import quorums, schedule
 from mtfed.protocol.accounts import Accounts
 from mtfed.protocol.base import T, decode
@@ -153,13 +152,7 @@ class ClusterView:
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
         if self._members is None:
-            sites = self.sites
-            self._members = select_members(
-                self.settings.settings,
-                {site_id: {} if site.is_revoked else site.label_counts for site_id, site in sites.items()},
-                {site_id: site.masked_only_tasks for site_id, site in sites.items()},
-                suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
-            )
+            self._members = quorums.select_round_members(self.sites, self.settings)
         return self._members
 
     def compute_next_quorums(self) -> Quorums:

@@ -14,14 +14,13 @@ from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds import transitions
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.coordinator.rounds.key_holders import needs_third_answer
 from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import (
-    ClassMinimumError,
-    FaultySiteError,
     FormatError,
     RefusalReason,
     RoundRefusedError,
@@ -30,11 +29,7 @@ from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecor
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
-
-_MAXIMUM_SUSPENSION_COUNT = 32
-"""For each round, because a transaction has a limited size."""
-_REPEATED_REASONS = (RefusalReason.KEY_HOLDERS_LOST, RefusalReason.SUSPECT_UPDATE)
+from mtfed.storage.records import ROUND_KEY, RoundRecord
 
 _logger = logging.getLogger(__name__)
 
@@ -64,7 +59,7 @@ class RoundCommitter:
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
         )
-        is_superseded, puts = False, {}
+        refusal: RoundRefusedError | None = None
         try:
             aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
             await self._aggregator.check_unused_answers(
@@ -73,41 +68,30 @@ class RoundCommitter:
             _check_manifest(aggregate.manifest)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
-            is_superseded = True
             refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
-            result, blobs = self._prepare_refusal(result, receipts, refusal)
-        except ClassMinimumError as error:
-            is_superseded = True
-            result, blobs = self._prepare_refusal(result, receipts, error)
-            tasks = error.tasks.union(record.tasks_below_minimum)
-            record = replace(record, tasks_below_minimum=tuple(sorted(tasks)))
         except RoundRefusedError as error:
             if expects_answer and needs_third_answer(error):
                 return False
-            has_new_settings = record.settings_generation != self._view.settings.generation
-            is_repeated = error.reason in _REPEATED_REASONS
-            is_superseded = has_new_settings or self._view.has_lower_quorum() or is_repeated
-            result, blobs = self._prepare_refusal(result, receipts, error)
-            for site_id in (
-                error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
-            ):
-                puts[records.SITE_PREFIX + site_id] = encode(
-                    replace(
-                        self._view.sites[site_id].pin_quorum_tasks(self._view.settings),
-                        is_suspended=True,
-                    )
-                )
-            conditions |= self._view.get_conditions(*puts)
+            refusal = error
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
             await self._view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return True
+        puts = {}
+        if refusal is not None:
+            view = self._view
+            result, blobs = self._prepare_refusal(result, receipts, refusal)
+            record = transitions.refuse_round(
+                record, view.settings, refusal, has_lower_quorum=view.has_lower_quorum()
+            )
+            for site_id in transitions.list_suspended_sites(refusal):
+                site = view.sites[site_id].pin_quorum_tasks(view.settings)
+                puts[records.SITE_PREFIX + site_id] = encode(replace(site, is_suspended=True))
+            conditions |= view.get_conditions(*puts)
         aggregation_seconds = time.monotonic() - sealed_at - answer_seconds
         wrong_answers = self._aggregator.holder_history.list_wrong_answers(record.round_number)
         record = replace(record, wrong_answers=wrong_answers)
-        # Without a plan hash the next round opens at once, at either pace.
-        record = replace(record, plan_hash=None) if is_superseded else record
         if committed := await self.commit_result(
             record, result, blobs, conditions, puts=puts, sealed_at=sealed_at
         ):
@@ -161,14 +145,7 @@ class RoundCommitter:
         reach_failpoint(Failpoint.COMMIT_DURABLE, result.round_number)
         seconds = 0.0 if sealed_at is None else time.monotonic() - sealed_at
         result = replace(result, finished_at=time.time(), seal_to_finish_seconds=seconds)
-        finished = replace(
-            record,
-            round_number=result.round_number,
-            state=RoundState.FINISHED,
-            is_idle=False,
-            latest=result.version or record.latest,
-            tasks_below_minimum=() if result.version else record.tasks_below_minimum,
-        )
+        finished = transitions.finish_round(record, result)
         if not await self._view.swap_records(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result), **puts},

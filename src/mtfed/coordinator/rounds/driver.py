@@ -8,33 +8,28 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import plan_round
-from mtfed.aggregation.protection import SitePolicy
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
+from mtfed.coordinator.rounds import transitions
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.holder_selection import select_key_holders
 from mtfed.coordinator.rounds.key_holders import KeyHolderHistory
 from mtfed.coordinator.rounds.migrations import Migrator
-from mtfed.coordinator.rounds.round_logic import Finish, get_required_site_count
+from mtfed.coordinator.rounds.round_logic import Finish
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.learning.directive import get_directive
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import FormatError, MtfedError, UnavailableError
 from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import list_withheld_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import LAST_COMMAND_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -149,7 +144,7 @@ class RoundDriver:
             return
         self._monitor.require_majority()
         label_counts, is_masked = view.select_members()
-        if len(label_counts) < get_required_site_count(previous, settings, is_masked=is_masked):
+        if len(label_counts) < transitions.get_required_site_count(previous, settings, is_masked=is_masked):
             return
         quorums = view.compute_next_quorums()
         base = await history.get_manifest(previous.latest)
@@ -160,62 +155,35 @@ class RoundDriver:
         if is_masked and key_holders is None:
             return
         definition = await history.get_definition(base.version)
-        await (
-            self._admission.wait_for_turn()
-        )  # Planning blocks the event loop, so the commit's polls go first.
+        # Planning blocks the event loop, so the commit's polls go first.
+        await self._admission.wait_for_turn()
+        context = self._monitor.get_context()
         with _translate_plan_errors():
-            plan = plan_round(
+            plan = transitions.plan_next_round(
+                previous,
+                settings,
+                view.sites,
                 definition=definition,
                 epoch=view.federation.epoch,
-                round_number=previous.round_number + 1,
                 base=base,
-                settings=replace(settings.settings, definitions=UNSET),
-                label_counts=label_counts,
-                previous_quorums=quorums,
-                previous_refusal=refusal_reason,
-                tasks_below_minimum=previous.tasks_below_minimum,
+                members=label_counts,
+                quorums=quorums,
+                refusal_reason=refusal_reason,
                 key_holders=key_holders,
-                site_policies={
-                    site_id: SitePolicy(
-                        site.noise_scope,
-                        site.masked_only_tasks,
-                        site.allows_reduced_encoder_noise,
-                        site.select_noisy_counts(),
-                        list_withheld_tasks(site.excluded_tasks),
-                    )
-                    for site_id, site in view.sites.items()
-                },
-                retraining_count=settings.retraining_count or 0,
-                forgetting_count=settings.forgetting_count,
-                evaluation=settings.evaluation or None,
-                offline_sites=self._monitor.table.list_offline_sites(
-                    label_counts, self._monitor.get_context()
-                ),
+                offline_sites=self._monitor.table.list_offline_sites(label_counts, context),
             )
             encoded_plan = encode(plan)
-            cycle = get_directive(decode(encoded_plan, RoundPlan)).cycle
-        quiet_round_count = schedule.count_quiet_rounds(
-            previous,
-            is_validation=cycle.has_ended and not cycle.is_provisional,
-            changed_revision=changed_revision,
-        )
-        if schedule.starts_idling(previous, settings, quiet_round_count=quiet_round_count):
-            idle = replace(previous, is_idle=True)
-            if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(idle)}):
+            record = transitions.open_round(
+                previous,
+                settings,
+                decode(encoded_plan, RoundPlan),
+                plan_hash=hash_bytes(encoded_plan),
+                changed_revision=changed_revision,
+            )
+        if record.is_idle:
+            if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(record)}):
                 _logger.info("idling after round %d", previous.round_number)
             return
-        record = RoundRecord(
-            round_number=plan.round_number,
-            state=RoundState.OPEN,
-            latest=previous.latest,
-            plan_hash=hash_bytes(encoded_plan),
-            quorums=plan.quorums,
-            settings_generation=settings.generation,
-            tasks_below_minimum=previous.tasks_below_minimum,
-            wrong_answers=previous.wrong_answers,
-            planned_revision=changed_revision,
-            quiet_round_count=quiet_round_count,
-        )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)
         if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(record)}):

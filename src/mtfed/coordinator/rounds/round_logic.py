@@ -18,20 +18,13 @@ from mtfed.coordinator.rounds import presence
 from mtfed.coordinator.rounds.key_holders import compute_answer_timeout, needs_answers
 from mtfed.coordinator.rounds.liveness import Backoff, LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.coordinator.rounds.pace import PaceHistory, RoundPace
-from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyHolder
+from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT, KeyHolder
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.storage.records import RoundRecord, SettingsRecord
 
 _RARE_SITE_COUNT = 10
 _RARE_SITE_FRACTION = 0.25
 """A rare task has at most this many sites, and at most this fraction of the members."""
 _SCAN_INTERVAL_SECONDS = 1.0
-
-
-def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is_masked: bool) -> int:
-    """Return how many sites must have a task before a round opens after `previous`."""
-    count = record.settings.minimum_site_count if previous.quorums is None else 1
-    return max(count, KEY_HOLDER_COUNT) if is_masked else count
 
 
 @dataclass(frozen=True, kw_only=True)
