@@ -18,7 +18,7 @@ from benchmarks.time_to_target.member import (
     append_samples,
     run_in_background,
 )
-from benchmarks.time_to_target.plan import Plan
+from benchmarks.time_to_target.plan import CohortOptions, Plan
 from benchmarks.time_to_target.records import (
     HISTORY_FILE_NAME,
     LABEL_COUNTS_FILE_NAME,
@@ -117,17 +117,10 @@ class Machine:
                 await self._exchange.wait_for_file(f"finished-{replica.name}")
 
     async def _fetch_history(self, admin: AdminClient) -> History:
-        plan = self._plan
-        records = [(await admin.get_version(version)) for version in range(plan.round_count + 1)]
-        return History(
-            variant=plan.variant,
-            seed=plan.seed,
-            site_count=plan.site_count,
-            subject_count=plan.subject_count,
-            encoder=plan.encoder,
-            records=records,
-            steps=[await admin.get_blob(get_step_key(record)) for record in records[1:]],
-        )
+        records = await admin.get_versions(0, self._plan.round_count)
+        options = {name: getattr(self._plan, name) for name in CohortOptions.__struct_fields__}
+        steps = [await admin.get_blob(get_step_key(record)) for record in records[1:]]
+        return History(**options, records=records, steps=steps)
 
     async def _start_rounds(self, admin: AdminClient) -> None:
         """Wait until every site holds version 0. `minimum_site_count` ignores the sites without a task."""

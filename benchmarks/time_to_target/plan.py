@@ -1,8 +1,8 @@
 """The parameters of a run, from which every machine derives its own data, link and crashes."""
 
 import random
-from dataclasses import dataclass
 
+from mtfed.protocol.base import Struct
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import Workload
@@ -18,14 +18,19 @@ CrashPoint = tuple[Failpoint, int]
 _SITE_CRASH_STEPS = (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED)
 
 
-@dataclass(frozen=True, kw_only=True)
-class Plan:
-    replicas: tuple[ReplicaAddress, ...]
-    site_count: int
+class CohortOptions(Struct, frozen=True, kw_only=True):
     variant: str
     seed: int
+    site_count: int
     subject_count: int | None
     encoder: str
+
+    def create_cohort(self) -> SyntheticCohort | LargeCohort:
+        return create_cohort(self.variant, self.seed, self.site_count, self.subject_count)
+
+
+class Plan(CohortOptions, frozen=True, kw_only=True):
+    replicas: tuple[ReplicaAddress, ...]
     policy: Policy
     round_count: int
     crash_round_count: int
@@ -38,9 +43,6 @@ class Plan:
     @property
     def exchange_port(self) -> int:
         return self.replicas[0].port + PORT_COUNT
-
-    def create_cohort(self) -> SyntheticCohort | LargeCohort:
-        return create_cohort(self.variant, self.seed, self.site_count, self.subject_count)
 
     def select_link(self, site_index: int) -> Link:
         """The link classes are the load generator's defaults, and are independent of the sites' sizes."""

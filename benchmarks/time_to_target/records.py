@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.time_to_target.plan import CohortOptions
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.simulation.load_generator.records import Event
@@ -36,14 +37,9 @@ class SiteRecord(Struct, frozen=True, kw_only=True):
     """Of a float32 matrix product on the site's core, before the run."""
 
 
-class History(Struct, frozen=True, kw_only=True):
+class History(CohortOptions, frozen=True, kw_only=True):
     """What another machine needs to rebuild and score the run's versions."""
 
-    variant: str
-    seed: int
-    site_count: int
-    subject_count: int | None
-    encoder: str
     records: list[VersionRecord]
     """From version 0."""
     steps: list[bytes]

@@ -1,10 +1,10 @@
 """Scoring the versions of a finished run on the cohort's test set, and comparing them with the target."""
 
+import asyncio
 import shutil
 import tempfile
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from statistics import fmean
 
@@ -26,11 +26,12 @@ from benchmarks.time_to_target.records import (
 from mtfed.cli.output import print_line, print_table
 from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.manifest import VersionRecord
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.synthetic import large_cohort, synthesize_cohort
-from mtfed.simulation.synthetic.cohort import SyntheticCohort
-from mtfed.simulation.synthetic.synthesis import create_cohort
-from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
+from mtfed.storage.rebuilding import Rebuilder, RebuiltVersion, derive_initial_model
+from mtfed.storage.records import get_step_key
 
 CONFIRMING_VERSION_COUNT = 10
 
@@ -39,9 +40,8 @@ def write_scores(results_directory: Path, *, target_path: Path | None, first_ver
     """Add the versions' scores and the target to `results_directory`. A missing target is computed."""
     (history,) = read_records(results_directory, HISTORY_FILE_NAME, History)
     with tempfile.TemporaryDirectory(dir=results_directory) as name:
-        evaluations = _score_versions(
-            history, _create_test_cohort(history, Path(name) / "test"), first_version
-        )
+        cohort = _create_test_cohort(history, Path(name) / "test")
+        evaluations = asyncio.run(_score_versions(history, cohort, first_version))
         (results_directory / SCORES_FILE_NAME).write_bytes(msgspec.json.encode(evaluations))
         if target_path:
             shutil.copy(target_path, results_directory / TARGET_FILE_NAME)
@@ -49,24 +49,35 @@ def write_scores(results_directory: Path, *, target_path: Path | None, first_ver
             _write_target(history, Path(name) / "pooled", results_directory / TARGET_FILE_NAME)
 
 
-def _score_versions(history: History, cohort: Cohort, first_version: int) -> list[Evaluation]:
-    """Rebuild and verify each version as an export does, and score one on each CPU."""
+async def _score_versions(history: History, cohort: Cohort, first_version: int) -> list[Evaluation]:
+    """Rebuild and verify each version as an export does. About one model for each CPU is in memory."""
+    steps = dict(zip(map(get_step_key, history.records[1:]), history.steps, strict=True))
+
+    async def list_versions(version: int, version_count: int) -> list[VersionRecord]:
+        return history.records[version : version + version_count]
+
+    async def get_step(key: BlobKey) -> bytes:
+        return steps[key]
 
     def evaluate_model(version: int, model: Model) -> Evaluation:
         torch.set_num_threads(1)
         return Evaluation(version=version, tasks=cohort.measure_model(model))
 
-    model, futures = derive_initial_model(cohort.definition, history.records[0]), []
-    with ThreadPoolExecutor(count_usable_cpus()) as executor:
-        for (parent, record), step in zip(pairwise(history.records), history.steps, strict=True):
-            model = derive_next_model(cohort.definition, model, parent.model_hash, record, step, 1)
+    rebuilder = Rebuilder(
+        definition=cohort.definition, list_versions=list_versions, find_blob=get_step, get_blob=get_step
+    )
+    initial = RebuiltVersion(history.records[0], derive_initial_model(cohort.definition, history.records[0]))
+    futures: list[Future[Evaluation]] = []
+    with ThreadPoolExecutor(cpu_count := count_usable_cpus()) as executor:
+        async for record, model in rebuilder.iterate_successors(initial, history.records[-1].version):
             if record.version >= first_version:
+                wait(futures[:-cpu_count])
                 futures.append(executor.submit(evaluate_model, record.version, model))
     return [future.result() for future in futures]
 
 
 def _create_test_cohort(history: History, directory: Path) -> Cohort:
-    cohort = _create_cohort(history)
+    cohort = history.create_cohort()
     directory.mkdir()
     cohort.write_description(directory)
     cohort.write_site(directory / SITES_DIRECTORY, 0)
@@ -79,7 +90,7 @@ def _write_target(history: History, cohort_directory: Path, path: Path) -> None:
         from benchmarks.large_data.boosting import record_boosting_target  # Imports LightGBM.
 
         cohort_directory.mkdir()
-        _create_cohort(history).write_description(cohort_directory)
+        history.create_cohort().write_description(cohort_directory)
         record_boosting_target(cohort_directory, path, thread_count=count_usable_cpus())
         return
     synthesize_cohort(
@@ -90,10 +101,6 @@ def _write_target(history: History, cohort_directory: Path, path: Path) -> None:
         subject_count=history.subject_count,
     )
     record_target(cohort_directory, DataVariation(), path, includes_linear=False)
-
-
-def _create_cohort(history: History) -> SyntheticCohort | large_cohort.LargeCohort:
-    return create_cohort(history.variant, history.seed, history.site_count, history.subject_count)
 
 
 def find_target_version(curve: Sequence[Evaluation], target: Target) -> int | None:
