@@ -16,7 +16,6 @@ from mtfed.aggregation.evaluation import record_evaluation
 from mtfed.aggregation.label_votes import count_label_votes
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.codec import Model, Vector, apply_step, hash_model
-from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.learner import Learner, SealedRound, Step
 from mtfed.learning.lifecycle import DEFAULT_LEARNER
@@ -192,7 +191,7 @@ def _create_head_record(
     is_complete = bool(has_ended or sealed.incumbent or model.challenger)
     record = replace(
         record,
-        site_weights=normalize_weights(list_subject_counts(plan, task, site_ids)),
+        site_weights=normalize_weights(sealed.delivered_counts[task]),
         parent_validation=step.validations.get(task),
         lacks_evidence=(is_complete and model.is_constant(task)) or UNSET,
     )

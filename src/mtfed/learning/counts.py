@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Iterable, Mapping
-from typing import ClassVar
 
 from mtfed.learning.directive import get_state
 from mtfed.learning.weights import MAXIMUM_LABEL_COUNT
@@ -15,29 +14,13 @@ _TOLERATED_COUNT_RATIO = 1.1
 """A site's data can shrink between a plan and its update."""
 
 
-def list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:
-    """Return the uncapped count of those of `site_ids` that train `task`. A head's sum has every subject."""
-    counts = _SubjectIndex.get_counts(plan).get(task, {})
-    if site_ids is plan.members:
-        return dict(counts)
-    return {site_id: counts[site_id] for site_id in site_ids if site_id in counts}
-
-
-class _SubjectIndex:
-    """An aggregation reads each task's counts six times, so those of the last plan are kept."""
-
-    _last: ClassVar[tuple[RoundPlan, dict[str, dict[str, int]]] | None] = None
-
-    @classmethod
-    def get_counts(cls, plan: RoundPlan) -> dict[str, dict[str, int]]:
-        """Return them by task and site."""
-        if (last := cls._last) is None or last[0] is not plan:
-            counts: dict[str, dict[str, int]] = {}
-            for site_id, member in plan.members.items():
-                for task, count in (member.label_counts | member.uncapped_counts).items():
-                    counts.setdefault(task, {})[site_id] = min(count, MAXIMUM_LABEL_COUNT)
-            last = cls._last = (plan, counts)
-        return last[1]
+def index_subject_counts(plan: RoundPlan) -> dict[str, dict[str, int]]:
+    """Return the members' uncapped counts, by task and site. A head's sum has every subject."""
+    counts: dict[str, dict[str, int]] = {task: {} for task in plan.settings.tasks}
+    for site_id, member in plan.members.items():
+        for task, count in (member.label_counts | member.uncapped_counts).items():
+            counts[task][site_id] = min(count, MAXIMUM_LABEL_COUNT)
+    return counts
 
 
 def compute_noise_ratio(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> float:
@@ -60,15 +43,15 @@ def limit_counts(counts: Mapping[str, int], limits: Mapping[str, int]) -> dict[s
 
 
 def compute_count_limits(
-    plan: RoundPlan, task_sites: Mapping[str, Iterable[str]], summed_counts: Mapping[str, float]
+    plan: RoundPlan, delivered_counts: Mapping[str, Mapping[str, int]], summed_counts: Mapping[str, float]
 ) -> dict[str, dict[str, int]]:
-    """Return the `count_limits` after a round whose sums have `summed_counts` subjects of `task_sites`.
+    """Return the `count_limits` after a round whose sums have `summed_counts` of `delivered_counts`.
 
     A site with a privacy budget adds a weight to the sum instead of its count, so it gets no limit.
     """
     limits = dict(get_state(plan).count_limits or {})
     for task, summed_count in summed_counts.items():
-        counts = list_subject_counts(plan, task, task_sites[task])
+        counts = delivered_counts[task]
         kept = {site_id: limit for site_id, limit in limits.get(task, {}).items() if site_id not in counts}
         exact_counts = {
             site_id: count
@@ -76,7 +59,7 @@ def compute_count_limits(
             if plan.members[site_id].noise_scope != "budget"
         }
         limits[task] = kept | _lower_largest_counts(exact_counts, summed_count)
-    return {task: limits[task] for task in task_sites if limits.get(task)}
+    return {task: limits[task] for task in delivered_counts if limits.get(task)}
 
 
 def _lower_largest_counts(counts: Mapping[str, int], total: float) -> dict[str, int]:

@@ -9,7 +9,7 @@ from functools import cached_property
 from typing import Protocol
 
 from mtfed.codec import UNCHANGED_STEP, Model, Vector
-from mtfed.learning.counts import compute_count_limits, limit_counts, list_subject_counts
+from mtfed.learning.counts import compute_count_limits, index_subject_counts, limit_counts
 from mtfed.learning.directive import Directive
 from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
@@ -77,20 +77,31 @@ class SealedRound:
     thread_count: int
 
     @cached_property
+    def subject_counts(self) -> dict[str, dict[str, int]]:
+        """Each member's registered subjects, by task."""
+        return index_subject_counts(self.plan)
+
+    @cached_property
+    def delivered_counts(self) -> dict[str, dict[str, int]]:
+        """The `subject_counts` of `task_sites`."""
+        counts = self.subject_counts
+        return {
+            task: {site_id: counts[task][site_id] for site_id in site_ids}
+            for task, site_ids in self.task_sites.items()
+        }
+
+    @cached_property
     def count_limits(self) -> dict[str, dict[str, int]]:
         """The next `LearnerState.count_limits`."""
         tasks = self.sums.tasks if self.plan.code else {}
         summed_counts = {task: float(terms["subject_count"]) for task, terms in tasks.items()}
-        return compute_count_limits(self.plan, self.task_sites, summed_counts)
+        return compute_count_limits(self.plan, self.delivered_counts, summed_counts)
 
     @cached_property
     def member_counts(self) -> dict[str, dict[str, int]]:
         """Each member's subjects under `count_limits`, for each task of `sums`."""
-        plan, limits = self.plan, self.count_limits
-        return {
-            task: limit_counts(list_subject_counts(plan, task, plan.members), limits.get(task, {}))
-            for task in self.sums.tasks
-        }
+        counts, limits = self.subject_counts, self.count_limits
+        return {task: limit_counts(counts[task], limits.get(task, {})) for task in self.sums.tasks}
 
 
 @dataclass(frozen=True, kw_only=True)

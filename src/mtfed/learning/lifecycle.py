@@ -15,7 +15,6 @@ from mtfed.learning.challenger import (
     StartPhase,
     start_challenger,
 )
-from mtfed.learning.counts import list_subject_counts
 from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.distillation import compute_label_weights
 from mtfed.learning.early_promotion import EarlyPromotion
@@ -159,15 +158,13 @@ def _list_outdated_tasks(state: LearnerState, sealed: SealedRound) -> set[str]:
 def _record_round(state: LearnerState, sealed: SealedRound) -> LearnerState:
     """Record what the sites of a round of any phase have delivered."""
     assert state.cycle is not None
-    plan, sums, task_sites = sealed.plan, sealed.sums.tasks, sealed.task_sites
+    sums, task_sites = sealed.sums.tasks, sealed.task_sites
     delivered_counts = {
         task: sum(sealed.member_counts[task][site_id] for site_id in task_sites[task]) for task in sums
     }
     cycle = replace(
         state.cycle,
-        registered_counts={
-            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in sums
-        },
+        registered_counts={task: sum(sealed.delivered_counts[task].values()) for task in sums},
         delivered_counts=delivered_counts,
         revised_tasks=tuple(
             task

@@ -12,7 +12,7 @@ from mtfed.codec import amend_step, derive_sign_seed, encode_step
 from mtfed.codec.outputs import join_heads
 from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
-from mtfed.learning.counts import compute_noise_ratio, list_subject_counts
+from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head
@@ -105,12 +105,9 @@ class TrainingPhase:
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         plan, sums = sealed.plan, sealed.sums
-        confirmed_counts = _confirm_subject_counts(plan, sealed.base, sums)
+        confirmed_counts = _confirm_subject_counts(sealed)
         step_fractions = {
-            task: _compute_step_fraction(
-                plan, task, list_subject_counts(plan, task, sealed.task_sites[task]), confirmed_counts[task]
-            )
-            for task in sums.tasks
+            task: _compute_step_fraction(sealed, task, confirmed_counts[task]) for task in sums.tasks
         }
         fresh_heads = update_heads(
             sealed.definition.layout, plan, sealed.parent, sums.records, step_fractions
@@ -222,31 +219,31 @@ def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
     return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
 
 
-def _confirm_subject_counts(plan: RoundPlan, parent: Manifest, sums: RoundSums) -> dict[str, int]:
+def _confirm_subject_counts(sealed: SealedRound) -> dict[str, int]:
     """Return the next `confirmed_counts`. Release 0.4.0 trained its heads for the registered counts."""
+    plan, parent = sealed.plan, sealed.base
     confirmed = dict(get_state(plan).confirmed_counts)
-    for task, terms in sums.tasks.items():
+    for task, terms in sealed.sums.tasks.items():
         if task not in confirmed and task in parent.heads and parent.heads[task].changed_version:
-            confirmed[task] = sum(list_subject_counts(plan, task, plan.members).values())
+            confirmed[task] = sum(sealed.subject_counts[task].values())
         count = min(round(float(terms["subject_count"])), MAXIMUM_LABEL_COUNT * len(plan.members))
         confirmed[task] = max(confirmed.get(task, 0), count)
     return confirmed
 
 
-def _compute_step_fraction(
-    plan: RoundPlan, task: str, delivered_counts: Mapping[str, int], confirmed_count: int
-) -> float:
+def _compute_step_fraction(sealed: SealedRound, task: str, confirmed_count: int) -> float:
     """Return the delivered fraction of the task's subjects, which scales its head's step.
 
     Absent sites count beyond the cap only up to `confirmed_count`, so no overstated count stops a head.
     """
+    delivered_counts = sealed.delivered_counts[task]
     delivered_count = sum(delivered_counts.values())
     capped_count = delivered_count + sum(
         member.label_counts.get(task, 0)
-        for site_id, member in plan.members.items()
+        for site_id, member in sealed.plan.members.items()
         if site_id not in delivered_counts
     )
-    registered_count = sum(list_subject_counts(plan, task, plan.members).values())
+    registered_count = sum(sealed.subject_counts[task].values())
     return delivered_count / max(capped_count, min(registered_count, confirmed_count))
 
 
