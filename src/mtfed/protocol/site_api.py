@@ -109,6 +109,11 @@ ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
 TaskNames = Annotated[tuple[Name, ...], Meta(max_length=256)]
 
 
+def compute_transfer_seconds(size: float, kilobits_per_second: float) -> float:
+    """Return the time of `size` bytes at the rate that a site states for its link."""
+    return size / (125 * kilobits_per_second)
+
+
 def list_withheld_tasks(excluded_tasks: Mapping[str, ExclusionReason]) -> list[str]:
     return [task for task, reason in excluded_tasks.items() if reason is ExclusionReason.CONTRADICTING_LABELS]
 

@@ -31,6 +31,7 @@ from mtfed.protocol.site_api import (
     PollRequest,
     PollResponse,
     VersionArtifacts,
+    compute_transfer_seconds,
 )
 from mtfed.storage.records import ROUND_KEY, RoundState, get_manifest_key, get_step_key
 from mtfed.updates.assignments import create_assignment
@@ -169,7 +170,9 @@ class Polling:
         """A slow link starts on the step at once, and the round opens during its transfer."""
         view = self._view
         is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
-        step_seconds = view.round.latest.step_size / (125 * (request.uplink_kilobits_per_second or math.inf))
+        step_seconds = compute_transfer_seconds(
+            view.round.latest.step_size, request.uplink_kilobits_per_second or math.inf
+        )
         if (
             is_due
             and len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT

@@ -13,7 +13,7 @@ from mtfed.protocol.masking import (
     MaskingTerms,
 )
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, compute_transfer_seconds
 from mtfed.storage.records import WrongAnswer
 
 _FAILOVER_SECONDS = 30.0
@@ -161,7 +161,7 @@ def compute_answer_timeout(
     """
     size = sum(map(get_share_size, terms.segments.values()))
     transfer_seconds = [
-        min(2 * size / (125 * receipt.uplink_kilobits_per_second), deadline_seconds)
+        min(compute_transfer_seconds(2 * size, receipt.uplink_kilobits_per_second), deadline_seconds)
         for receipt in receipts
         if receipt.site_id in terms.holder_ids and receipt.uplink_kilobits_per_second
     ]

@@ -16,7 +16,14 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, Struct
 from mtfed.protocol.masking import KeyOffer
-from mtfed.protocol.site_api import FIRST_HEARTBEAT_SECONDS, Caller, DeclineReason, Phase, PollRequest
+from mtfed.protocol.site_api import (
+    FIRST_HEARTBEAT_SECONDS,
+    Caller,
+    DeclineReason,
+    Phase,
+    PollRequest,
+    compute_transfer_seconds,
+)
 
 SILENCE_TIMEOUT_SECONDS = 13.0
 """A site is absent this long after its last request."""
@@ -400,7 +407,7 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
 
 
 def _estimate_transfer_seconds(size: int, kilobits_per_second: int | None) -> float:
-    seconds = size / (125 * (kilobits_per_second or _ASSUMED_KILOBITS_PER_SECOND))
+    seconds = compute_transfer_seconds(size, kilobits_per_second or _ASSUMED_KILOBITS_PER_SECOND)
     return min(seconds, _MAXIMUM_TRANSFER_SECONDS)
 
 

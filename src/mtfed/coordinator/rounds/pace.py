@@ -8,6 +8,7 @@ from functools import cached_property
 
 from mtfed.coordinator.rounds.liveness import ProcessRecord, RoundContext, is_running
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.site_api import compute_transfer_seconds
 
 _REFERENCE_FRACTION = 0.8
 """The time in which this fraction of the running members delivers is the round's reference time."""
@@ -115,7 +116,9 @@ class RoundPace:
         return _LONGEST_TRANSFER_FACTOR * self._get_upload_seconds(process.uplink_kilobits_per_second or 0)
 
     def _get_upload_seconds(self, kilobits_per_second: float) -> float:
-        return self._update_size / (125 * max(kilobits_per_second, _SLOWEST_KILOBITS_PER_SECOND))
+        return compute_transfer_seconds(
+            self._update_size, max(kilobits_per_second, _SLOWEST_KILOBITS_PER_SECOND)
+        )
 
     def _estimate_computation(self, site_id: str) -> float:
         """A large site has proportionally longer, up to the target time to which it limits its rows.
