@@ -11,6 +11,7 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings
+from mtfed.protocol.legacy import reset_former_defaults
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.codes import UPDATE_SIZE, compute_pace_gain, plan_code
@@ -32,7 +33,7 @@ FIRST_RELEASE_CODEC = {
 def measure_sizes(**settings):
     """Return the bytes of an update without the `extra_fields` of its round, and of a step."""
     federation = Federation(
-        Settings(tasks=TASKS, **settings).reset_former_defaults(), definition=LARGE_DEFINITION
+        reset_former_defaults(Settings(tasks=TASKS, **settings)), definition=LARGE_DEFINITION
     )
     extra_fields = get_directive(federation.plan_round()).extra_fields
     extra_size = 8 * sum(sum(fields.values()) for fields in extra_fields.values())
@@ -78,7 +79,7 @@ def test_only_a_learning_rate_that_an_earlier_release_stored_as_its_default_is_r
 ):
     aggregation = AggregationSettings(learning_rate=learning_rate)
     settings = Settings(tasks=TASKS, codec=CodecSettings(**codec), aggregation=aggregation)
-    assert settings.reset_former_defaults().aggregation.learning_rate == expected
+    assert reset_former_defaults(settings).aggregation.learning_rate == expected
 
 
 @pytest.mark.parametrize("changes", [{}, {"downlink_bits": 2.0}])

@@ -6,11 +6,12 @@ import struct
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.codec import block_kernels, delta_version_2, kernels
+from mtfed.codec import block_kernels, kernels
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, convert_vector, get_geometry
 from mtfed.codec.hash_stream import generate_dither, generate_sign_bits, generate_site_signs, read_hash_stream
 from mtfed.codec.kernels import Bytes
+from mtfed.codec.legacy import delta as legacy_delta
 from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, ZERO_LEVEL, allocate_levels
 from mtfed.codec.parallel import run_tasks
 from mtfed.codec.row_masks import clear_masked_rows, encode_row_masks, read_row_masks
@@ -93,8 +94,8 @@ def encode_delta(
 
 def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:
     """Return the values of a delta of format 2 or 3, bit for bit on any CPU, or raise `FormatError`."""
-    if memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE:
-        return delta_version_2.decode_delta(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
+    if memoryview(payload)[: len(_PREAMBLE)] == legacy_delta.PREAMBLE:
+        return legacy_delta.decode_delta(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
     geometry, reader = get_geometry(layout), Reader(payload, "delta")
     reader.read_preamble(_PREAMBLE)
     mode, parameter_count = reader.read_fields(_HEADER_FORMAT)

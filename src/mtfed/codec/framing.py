@@ -63,7 +63,7 @@ class Reader:
         if magic != (expected := preambles[0][:4]):
             raise FormatError(f"the {self.format_name} starts with {magic!r}, expected {expected!r}")
         if version not in (versions := [preamble[4] for preamble in preambles]):
-            names = " or ".join(map(str, versions))
+            names = " or ".join(map(str, sorted(versions)))
             raise FormatError(f"the {self.format_name} has format version {version}, expected {names}")
         return int(version)
 

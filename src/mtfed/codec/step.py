@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from mtfed.codec.challenger import CHALLENGER_PREAMBLE, apply_challenger_step
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
-from mtfed.codec.geometry import Vector, check_finite, convert_vector
+from mtfed.codec.geometry import Vector
 from mtfed.codec.heads import OutputCounts, encode_heads, list_output_counts, read_heads
 from mtfed.codec.kernels import sum_squares
+from mtfed.codec.legacy import steps as legacy_steps
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
     Migration,
@@ -30,7 +31,7 @@ from mtfed.codec.migration import (
 )
 from mtfed.codec.path_changes import encode_path_changes, read_path_changes
 from mtfed.codec.residues import decode_rotated, encode_rotated
-from mtfed.codec.snapshot import Model, get_head, hash_model
+from mtfed.codec.snapshot import Model, hash_model
 from mtfed.codec.subspace import add_coefficients, reduce_layout
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
 from mtfed.protocol.definition import Layout, Subspace, TensorSpec
@@ -39,12 +40,7 @@ from mtfed.protocol.manifest import VersionRecord
 
 _AMENDED_STEP_PREAMBLE = b"MTFS\x05"
 """It has heads and linear paths, which replace those that result from the step after them."""
-_HEAD_STEP_PREAMBLE = b"MTFS\x04"
-"""It has one vector for each task, and no pending change. Only stored steps have this version."""
 _PREAMBLE = b"MTFS\x03"
-_VERSION_2_PREAMBLE = b"MTFS\x02"
-"""It has no subspace, and is never `UNCHANGED_STEP`."""
-_VERSION_1_PREAMBLE = b"MTFS\x01"
 
 UNCHANGED_STEP = _PREAMBLE
 """The step of a validation round. Its version has the model of its parent, with any pending change."""
@@ -62,13 +58,6 @@ class _ChangeHeader(Struct, frozen=True, kw_only=True, omit_defaults=True):
     mappings: tuple[TensorMapping, ...] = ()
     """The migrations since the delta was encoded, oldest first."""
     subspace: Subspace | None = None
-
-
-class _Version1Header(Struct, frozen=True, kw_only=True):
-    sign_seed: bytes
-    encoder_decay: Fraction
-    head_decay: Fraction
-    tasks: tuple[Name, ...]
 
 
 def encode_step(
@@ -168,11 +157,14 @@ def _apply_plain_step(layout: Layout, parent: Model, step: Buffer, thread_count:
     if step == UNCHANGED_STEP:
         return parent
     reader = Reader(step, "step")
-    version = reader.read_preamble(_VERSION_1_PREAMBLE, _VERSION_2_PREAMBLE, _PREAMBLE, _HEAD_STEP_PREAMBLE)
+    version = reader.read_preamble(*legacy_steps.PREAMBLES, _PREAMBLE)
     if version == 4:
-        return _apply_head_step(layout, parent, reader)
+        return legacy_steps.apply_version_4_step(layout, parent, reader)
     if version == 1:
-        return _apply_version_1_step(layout, parent, reader, thread_count)
+        heads, sign_seed, factors = legacy_steps.read_version_1_step(layout, parent, reader)
+        change = _ChangeHeader(sign_seed=sign_seed, parent_factors=factors)
+        encoder = _apply_change(layout, parent.encoder, change, reader.read_remainder(), thread_count)
+        return Model(encoder, {**parent.heads, **heads})
     header = reader.read_header(_StepHeader)
     heads, training_heads = (
         read_heads(reader, header.tasks, layout.head_size, header.output_counts) for _ in range(2)
@@ -184,20 +176,6 @@ def _apply_plain_step(layout: Layout, parent: Model, step: Buffer, thread_count:
         heads={**parent.heads, **heads},
         training_heads={**parent.training_heads, **training_heads},
         pending_change=bytes(reader.read_remainder()),
-        specification=parent.specification,
-        linear_paths=parent.linear_paths,
-    )
-
-
-def _apply_head_step(layout: Layout, parent: Model, reader: Reader) -> Model:
-    header = reader.read_header(_StepHeader)
-    heads = read_heads(reader, header.tasks, layout.head_size, header.output_counts)
-    reader.check_end()
-    parent.training_encoder_cache.clear()
-    return Model(
-        encoder=parent.encoder,
-        heads={**parent.heads, **heads},
-        training_heads={**parent.training_heads, **heads},
         specification=parent.specification,
         linear_paths=parent.linear_paths,
     )
@@ -278,21 +256,6 @@ def _apply_change(
     return add_coefficients(
         layout, subspace, coefficients, parent, header.parent_factors, thread_count=thread_count
     )
-
-
-def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_count: int) -> Model:
-    """Version 1 applies at once. It has one factor for all quantized tensors, and a delta for each head."""
-    header = reader.read_header(_Version1Header)
-    heads = read_heads(reader, header.tasks, layout.head_size)
-    for task, head in heads.items():
-        parent_head = convert_vector(get_head(layout, parent, task), layout.head_size, f"head {task!r}")
-        with np.errstate(over="ignore"):
-            head += np.float32(header.head_decay) * parent_head
-        check_finite(head, f"head {task!r} after the step")
-    factors = tuple(header.encoder_decay if tensor.is_quantized else 1.0 for tensor in layout.tensors)
-    change = _ChangeHeader(sign_seed=header.sign_seed, parent_factors=factors)
-    encoder = _apply_change(layout, parent.encoder, change, reader.read_remainder(), thread_count)
-    return Model(encoder, {**parent.heads, **heads})
 
 
 def apply_verified_step(

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from mtfed.learning.legacy_state import convert_unversioned_state
+from mtfed.learning.legacy import convert_unversioned_state
 from mtfed.protocol.base import (
     Count,
     Finite,

@@ -5,9 +5,10 @@ import msgspec
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, decode
 from mtfed.protocol.commands import CommandEndpoint
 from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.legacy import MetricSummary, convert_site_means
 from mtfed.protocol.roles import AdminEndpoint, Role
 from mtfed.protocol.site_api import VersionsRequest
-from mtfed.protocol.validation import MetricSummary, ValidationSummary, VersionValidation
+from mtfed.protocol.validation import ValidationSummary, VersionValidation
 
 MAXIMUM_TAG_COUNT = 32
 """Every site stores each tagged version."""
@@ -98,18 +99,9 @@ def extract_validation(encoded_manifest: Buffer) -> VersionValidation:
     summaries = {
         task: summary
         for task, head in manifest.heads.items()
-        if (summary := head.parent_validation or _convert_site_means(head.metrics))
+        if (summary := head.parent_validation or convert_site_means(head.metrics))
     }
     return VersionValidation(version=manifest.version - 1, tasks=summaries)
-
-
-def _convert_site_means(metrics: dict[str, MetricSummary]) -> ValidationSummary | None:
-    """Convert the metrics of release 0.1.0."""
-    for name in ("auroc", "r2"):
-        if metric := metrics.get(name):
-            summary = ValidationSummary(site_count=metric.site_count, subject_count=0, coverage=1.0)
-            return msgspec.structs.replace(summary, **{name: metric.mean})
-    return None
 
 
 def extract_contribution(encoded_manifest: Buffer, site_id: str) -> SiteContribution | None:

@@ -7,9 +7,10 @@ from msgspec import UNSET, Meta, UnsetType
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.evaluation import Evaluation, EvaluationIndex
+from mtfed.protocol.legacy import MetricSummary
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.validation import MetricSummary, ValidationSummary
+from mtfed.protocol.validation import ValidationSummary
 
 MANIFEST_VERSION: Final = 2
 SNAPSHOT_INTERVAL = 16

@@ -1,9 +1,8 @@
 """The settings that `mtfed admin apply` can change in a running federation."""
 
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, UnsetType
-from msgspec.structs import replace
 
 from mtfed.protocol.base import Digest, Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
@@ -13,8 +12,6 @@ MAXIMUM_SITE_COUNT = 8000
 
 BitRate = Annotated[float, Meta(ge=0.01, le=32)]
 """Bits on the wire per quantized parameter. 32 sends float32 values."""
-
-_Table = TypeVar("_Table", bound=Struct)
 
 
 class CodecSettings(Struct, frozen=True, kw_only=True):
@@ -62,25 +59,6 @@ class Settings(Struct, frozen=True, kw_only=True):
     definitions: DefinitionTexts | UnsetType = UNSET
     """A round's plan omits them, and so does every manifest but the first."""
 
-    def reset_former_defaults(self) -> "Settings":
-        """Return these settings with today's defaults in place of those that an earlier release stored.
-
-        Releases 0.1.0 and 0.2.0 stored every key, also the three of `codec` that have no effect now.
-        """
-        codec = self.codec
-        if UNSET in (codec.minimum_uplink_bits, codec.maximum_uplink_bits, codec.ingest_budget_megabytes):
-            return self
-        if self.aggregation.annealing_version is not UNSET:  # Only release 0.1.0 stored it.
-            codec = _reset_fields(codec, downlink_bits=0.57, uplink_bits=0.57)
-        aggregation = _reset_fields(self.aggregation, learning_rate=1.4, task_weight_exponent=0.85)
-        return replace(self, codec=codec, aggregation=aggregation)
-
     @property
     def deadline_seconds(self) -> float:
         return DEADLINE_FRACTION * self.round_seconds
-
-
-def _reset_fields(table: _Table, **former_defaults: float) -> _Table:
-    """Give each field that has its value in `former_defaults` its current default."""
-    names = [name for name, value in former_defaults.items() if getattr(table, name) == value]
-    return replace(table, **{name: getattr(type(table)(), name) for name in names})

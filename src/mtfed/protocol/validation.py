@@ -120,13 +120,3 @@ class BestVersion(Struct, frozen=True, kw_only=True):
     version: Count
     score: Finite
     summary: ValidationSummary
-
-
-class MetricSummary(Struct, frozen=True, kw_only=True):
-    """One metric over the sites that reported it, as the manifests of release 0.1.0 store it."""
-
-    site_count: PositiveCount
-    mean: Finite
-    """The mean is weighted by row count."""
-    percentile_10: Finite
-    percentile_90: Finite

@@ -28,6 +28,7 @@ from mtfed.runtime.progress import observe_progress
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
+from mtfed.site.legacy import add_checksums
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from mtfed.site.rounds.claims import claim_counts
 from mtfed.site.rounds.exclusion import ExclusionGuard
@@ -168,7 +169,7 @@ class _SiteLoop:
         federation = await self._client.get_federation()
         verify_definition(self._client.egress.identity, federation.definition)
         check_epoch(self._state.read_epoch(), federation.epoch)
-        await asyncio.to_thread(self._state.add_checksums)
+        await asyncio.to_thread(add_checksums, self._state)
         if federation.epoch != self._epoch:
             await self._store.enter_epoch(federation.epoch)
             self._epoch, self._handled_round = federation.epoch, 0

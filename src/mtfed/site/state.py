@@ -17,7 +17,7 @@ from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError,
 from mtfed.protocol.site_api import Invitation
 from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import Policy, SiteConfiguration
-from mtfed.storage.files import create_directory, lock_directory, write_atomically
+from mtfed.storage.files import create_directory, write_atomically
 
 StateVersion = Literal[1, 2, 3]
 
@@ -164,18 +164,6 @@ class SiteState:
         temporary_directory = self.model_directory / "temporary"
         create_directory(temporary_directory)  # The operator may have deleted `models/`.
         write_atomically(path, encode_file(value), temporary_directory=temporary_directory)
-
-    def add_checksums(self) -> None:
-        """Rewrite the files of format version 1 that nothing else rewrites, after a successful request."""
-        file_types: dict[Path, type[StateFile]] = {
-            self.identity_path: Identity,
-            self.epoch_path: AcceptedEpoch,
-            self.secret_seed_path: SecretSeed,
-        }
-        for path, file_type in file_types.items():
-            if (value := read_recomputable_file(path, file_type)) and value.format_version == 1:
-                with lock_directory(path.parent):  # `site enroll` may be replacing the file.
-                    write_atomically(path, encode_file(read_file(path, file_type) or value))
 
     def read_configuration(self) -> SiteConfiguration:
         """Read site.toml, and copy its policy, so that every policy that was ever read outlives the file."""

@@ -29,8 +29,8 @@ from mtfed.storage.etcd.membership import Membership, check_generation, promote_
 from mtfed.storage.etcd.process import EtcdLauncher, describe_cluster, get_member_name
 from mtfed.storage.etcd.repair import DatabaseRepair
 from mtfed.storage.etcd.store import EtcdStore
-from mtfed.storage.etcd.upgrade import add_missing_checksums
 from mtfed.storage.etcd.wal import LogState
+from mtfed.storage.legacy import add_missing_checksums
 from mtfed.storage.metadata import MetadataStore, verify_entries
 
 CatchUp = Callable[[MetadataStore], Awaitable[None]]

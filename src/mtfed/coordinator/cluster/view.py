@@ -15,6 +15,7 @@ from mtfed.protocol.accounts import Accounts
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
+from mtfed.protocol.legacy import reset_former_defaults
 from mtfed.protocol.listings import Tags
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
 from mtfed.protocol.trust import TrustChain
@@ -314,7 +315,7 @@ class ClusterView:
                 self.federation = decode(value, FederationRecord)
             case records.SETTINGS_KEY:
                 stored = decode(value, SettingsRecord)
-                self.settings = replace(stored, settings=stored.settings.reset_former_defaults())
+                self.settings = replace(stored, settings=reset_former_defaults(stored.settings))
                 self.round_changed.notify_waiters()
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)

@@ -1,12 +1,9 @@
-"""etcd's status, alarm and defragmentation API."""
+"""etcd's status API."""
 
 import msgspec
 
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.gateway import Gateway, Header, Message
-from mtfed.storage.etcd.store import EtcdStore
-
-_DEFRAGMENT_TIMEOUT_SECONDS = 120.0
 
 
 class Status(Message, frozen=True, kw_only=True, rename="camel"):
@@ -34,15 +31,6 @@ class _Variables(Message, frozen=True, kw_only=True):
     raft_status: LeaderState = msgspec.field(name="raft.status")
 
 
-class _Alarm(Message, frozen=True, kw_only=True):
-    member_id: int = msgspec.field(name="memberID", default=0)
-    alarm: str = "NONE"
-
-
-class _Alarms(Message, frozen=True, kw_only=True):
-    alarms: list[_Alarm] = []
-
-
 class _Versions(Message, frozen=True, kw_only=True):
     cluster: str = msgspec.field(name="etcdcluster")
 
@@ -61,17 +49,3 @@ async def fetch_leader_state(gateway: Gateway) -> LeaderState:
     if not state.progress:
         raise UnavailableError(f"etcd at {gateway.url} is no longer the leader")
     return state
-
-
-async def reclaim_space(gateway: Gateway, revision: int) -> None:
-    """Discard all history, shrink this member's database and disarm every NOSPACE alarm.
-
-    Members have no quota, but an alarm that release 0.3.1 or earlier raised is stored in the database.
-    """
-    await EtcdStore(gateway).compact_history(revision)
-    path = "/v3/maintenance/"
-    await gateway.call_endpoint(path + "defragment", {}, Message, timeout_seconds=_DEFRAGMENT_TIMEOUT_SECONDS)
-    for alarm in (await gateway.call_endpoint(path + "alarm", {"action": "GET"}, _Alarms)).alarms:
-        if alarm.alarm == "NOSPACE":
-            request = {"action": "DEACTIVATE", "memberID": str(alarm.member_id), "alarm": alarm.alarm}
-            await gateway.call_endpoint(path + "alarm", request, Message)

@@ -16,10 +16,11 @@ from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.full_disk import monitor_free_space
 from mtfed.storage.etcd.gateway import Gateway
-from mtfed.storage.etcd.maintenance import Status, fetch_status, reclaim_space
+from mtfed.storage.etcd.maintenance import Status, fetch_status
 from mtfed.storage.etcd.packet_loss import monitor_replication
 from mtfed.storage.etcd.process import EtcdProcess
 from mtfed.storage.etcd.store import EtcdStore
+from mtfed.storage.legacy import reclaim_space
 from mtfed.storage.metadata import verify_entries
 
 _logger = logging.getLogger(__name__)

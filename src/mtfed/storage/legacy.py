@@ -1,13 +1,27 @@
-"""Adds checksums to the records that release 0.3.1 or earlier has stored."""
+"""Upgrading the etcd database of release 0.3.1 or earlier, which has no checksums and had a quota."""
+
+import msgspec
 
 from mtfed.protocol.errors import UnavailableError
+from mtfed.storage.etcd.gateway import Gateway, Message
 from mtfed.storage.etcd.membership import KEY_PREFIX
+from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import ABSENT, BATCH_OPERATION_COUNT, MetadataStore, iterate_pages
 
 _STARTED_KEY = KEY_PREFIX + "checksums/started"
 """Every record with a higher revision has a checksum, because earlier releases cannot join the cluster."""
 _FINISHED_KEY = KEY_PREFIX + "checksums/finished"
 _BATCH_SIZE = BATCH_OPERATION_COUNT // 2
+_DEFRAGMENT_TIMEOUT_SECONDS = 120.0
+
+
+class _Alarm(Message, frozen=True, kw_only=True):
+    member_id: int = msgspec.field(name="memberID", default=0)
+    alarm: str = "NONE"
+
+
+class _Alarms(Message, frozen=True, kw_only=True):
+    alarms: list[_Alarm] = []
 
 
 async def add_missing_checksums(store: MetadataStore) -> None:
@@ -33,3 +47,17 @@ async def add_missing_checksums(store: MetadataStore) -> None:
         if await store.commit_transaction(conditions=conditions, puts=puts) is None:
             raise UnavailableError("another replica is adding checksums to the records")
     await store.commit_transaction(conditions={}, puts={_FINISHED_KEY: b""})
+
+
+async def reclaim_space(gateway: Gateway, revision: int) -> None:
+    """Discard all history, shrink this member's database and disarm every NOSPACE alarm.
+
+    Members have no quota, but the database stores an alarm that one has raised.
+    """
+    await EtcdStore(gateway).compact_history(revision)
+    path = "/v3/maintenance/"
+    await gateway.call_endpoint(path + "defragment", {}, Message, timeout_seconds=_DEFRAGMENT_TIMEOUT_SECONDS)
+    for alarm in (await gateway.call_endpoint(path + "alarm", {"action": "GET"}, _Alarms)).alarms:
+        if alarm.alarm == "NOSPACE":
+            request = {"action": "DEACTIVATE", "memberID": str(alarm.member_id), "alarm": alarm.alarm}
+            await gateway.call_endpoint(path + "alarm", request, Message)
