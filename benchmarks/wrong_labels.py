@@ -24,7 +24,7 @@ from mtfed.protocol.errors import RoundRefusedError
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.site.rounds.training import DeclineError
+from mtfed.site.rounds.declines import DeclineError
 
 _MAXIMUM_ROUND_COUNT = 120
 _IDLE_ROUND_COUNT = 4

@@ -21,7 +21,8 @@ from mtfed.simulation.in_process import InProcessFederation, derive_site_seed
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
-from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.permitted_data import apply_policy
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.updates.assignments import create_assignment
 
 _CANARY_ROW_COUNT = 300

@@ -13,7 +13,8 @@ from benchmarks.quality.federation import BenchmarkFederation, Run
 from mtfed.cli.output import print_json
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.permitted_data import apply_policy
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult

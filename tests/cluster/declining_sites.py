@@ -1,7 +1,8 @@
 """Sites whose training fails for as long as a marker file is beside their data directory."""
 
 from mtfed.protocol.site_api import DeclineReason
-from mtfed.site.rounds.training import DeclineError, SiteTrainer
+from mtfed.site.rounds.declines import DeclineError
+from mtfed.site.rounds.training import SiteTrainer
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 

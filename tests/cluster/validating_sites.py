@@ -1,7 +1,8 @@
 """A build in which the site `SITE_ID` declines every training round, and delivers every validation round."""
 
 from mtfed.protocol.site_api import DeclineReason
-from mtfed.site.rounds.training import DeclineError, SiteTrainer
+from mtfed.site.rounds.declines import DeclineError
+from mtfed.site.rounds.training import SiteTrainer
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 SITE_ID = "site-002"

@@ -15,7 +15,7 @@ from mtfed.model.inference.export import export_model, load_export, write_export
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.site_api import ExclusionReason
 from mtfed.site.configuration import Policy, PrivacyBudget
-from mtfed.site.rounds.training import apply_policy
+from mtfed.site.rounds.permitted_data import apply_policy
 from mtfed.tasks import create_task_type
 from mtfed.tasks.time_to_event import encode_labels
 from tests.learning.linear_sites import (

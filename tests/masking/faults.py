@@ -8,7 +8,7 @@ import numpy as np
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.errors import RequestError, RoundRefusedError
-from mtfed.site.rounds.training import DeclineError
+from mtfed.site.rounds.declines import DeclineError
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates import encoding as updates
 

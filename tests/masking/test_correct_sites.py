@@ -80,7 +80,7 @@ def test_a_site_with_a_budget_may_grow_after_its_count_was_released(tmp_path):
     federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]}, policy=Policy())
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
     ledger = PrivacyLedger(policy.privacy_budget, secret_seed=bytes(32))
-    with mock.patch("mtfed.site.rounds.training.PrivacyLedger", return_value=ledger):
+    with mock.patch("mtfed.site.rounds.permitted_data.PrivacyLedger", return_value=ledger):
         for dataset in (sites["site-4"], grown):
             federation.set_dataset("site-4", dataset, policy)
             commit_versions(federation, 2)

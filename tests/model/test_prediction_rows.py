@@ -17,7 +17,7 @@ from mtfed.protocol.errors import ConfigurationError, DataWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from mtfed.site.configuration import Policy
-from mtfed.site.rounds.training import DeclineError
+from mtfed.site.rounds.declines import DeclineError
 from tests.data.samples import NOW, create_labels, subtract_hours, write_meds
 
 SUBJECTS = range(100)

@@ -11,7 +11,8 @@ from mtfed.site.activity import read_activity
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.site.rounds.training import DeclineError, SiteTrainer
+from mtfed.site.rounds.declines import DeclineError
+from mtfed.site.rounds.training import SiteTrainer
 from tests.site.federation import get_site_status, wait_for_installation, wait_until
 from tests.site.test_privacy import set_policy
 

@@ -12,7 +12,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.growth_detector import GrowthDetector
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import LedgerFile, PrivacyLedger
-from mtfed.site.rounds.training import load_permitted_data
+from mtfed.site.rounds.permitted_data import load_permitted_data
 from tests.site.federation import get_site_status, wait_until, write_dataset, write_labels
 
 

@@ -14,7 +14,8 @@ from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, SiteConfiguration
-from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.permitted_data import apply_policy
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import create_dataset, define_federation

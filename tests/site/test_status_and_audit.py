@@ -18,7 +18,7 @@ from mtfed.site.commands.enrollment import accept_epoch
 from mtfed.site.commands.status import explain_round, get_site_status
 from mtfed.site.egress_log import FILE_NAME, EgressLog, read_records
 from mtfed.site.records import ResponseRecord
-from mtfed.site.rounds.training import DeclineError, translate_errors
+from mtfed.site.rounds.declines import DeclineError, translate_errors
 from tests.site.federation import cancel_task, wait_until
 from tests.site.test_privacy_budget import run_until_version
 from tests.support.commands import invoke_successfully

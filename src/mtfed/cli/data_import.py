@@ -16,7 +16,7 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
-from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
+from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource, SourceFormat
 
 
 def import_data(
@@ -29,7 +29,7 @@ def import_data(
         ),
     ] = None,
     source_format: Annotated[
-        Literal["table", "omop", "fhir"],
+        SourceFormat,
         typer.Option("--format", help="Read OMOP CDM 5.3 or 5.4 tables, or a FHIR R4 bulk export."),
     ] = "table",
     labels: Annotated[

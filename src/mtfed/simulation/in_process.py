@@ -41,7 +41,9 @@ from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Caller, DeclineReason, ExclusionReason, Phase
 from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, apply_policy
+from mtfed.site.rounds.declines import DeclineError
+from mtfed.site.rounds.permitted_data import apply_policy
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord, SiteRecord, create_version_record
 from mtfed.updates.assignments import create_assignment

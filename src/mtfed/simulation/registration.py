@@ -9,7 +9,7 @@ from mtfed.protocol import site_api
 from mtfed.site.client import connect_site
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.claims import claim_counts
-from mtfed.site.rounds.training import PermittedData, load_permitted_data
+from mtfed.site.rounds.permitted_data import PermittedData, load_permitted_data
 from mtfed.site.state import SiteState
 
 

@@ -31,12 +31,13 @@ from mtfed.site.compute import run_computation
 from mtfed.site.legacy import add_checksums
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from mtfed.site.rounds.claims import claim_counts
+from mtfed.site.rounds.declines import DeclineError
 from mtfed.site.rounds.exclusion import ExclusionGuard
 from mtfed.site.rounds.participation import Participation
 from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.requests import RoundRequests
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, TrainerCache
+from mtfed.site.rounds.training import SiteTrainer, TrainerCache
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
 from mtfed.site.versions.catch_up import CatchUp
 from mtfed.site.versions.retention import VersionRetainer

@@ -9,7 +9,6 @@ from typing import Any
 import aiohttp
 
 from mtfed.coordinator.cluster import peer_api
-from mtfed.coordinator.cluster.view import Signal
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.client import MAXIMUM_RESPONSE_SIZE, call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import (
@@ -24,6 +23,7 @@ from mtfed.protocol.cluster import (
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, FormatError, RequestError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
+from mtfed.runtime.signals import Signal
 from mtfed.storage.checksums import read_hashed_file, write_hashed_file
 
 TIMEOUT_SECONDS = 3.0

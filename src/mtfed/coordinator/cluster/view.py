@@ -20,6 +20,7 @@ from mtfed.protocol.listings import Tags
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
 from mtfed.protocol.trust import TrustChain
 from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
+from mtfed.runtime.signals import Signal
 from mtfed.storage import records
 from mtfed.storage.metadata import ABSENT, MetadataStore
 from mtfed.storage.records import (
@@ -34,37 +35,6 @@ RETRY_SECONDS = 0.2
 _RESEND_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
-
-
-class Signal:
-    """Wakes the tasks that are waiting at the time of `notify_waiters`."""
-
-    def __init__(self) -> None:
-        self._waiters: dict[asyncio.Future[bool], None] = {}
-
-    def notify_waiters(self) -> None:
-        for waiter in self._waiters:
-            _wake_waiter(waiter, True)
-
-    async def wait(self, timeout_seconds: float) -> bool:
-        """Return True at the next `notify_waiters`, or False after `timeout_seconds`.
-
-        Every site's poll calls it at each step of a round. `asyncio.timeout` would take twice as long.
-        """
-        loop = asyncio.get_running_loop()
-        waiter: asyncio.Future[bool] = loop.create_future()
-        self._waiters[waiter] = None
-        timer = loop.call_later(timeout_seconds, _wake_waiter, waiter, False)
-        try:
-            return await waiter
-        finally:
-            timer.cancel()
-            del self._waiters[waiter]
-
-
-def _wake_waiter(waiter: asyncio.Future[bool], is_notified: bool) -> None:
-    if not waiter.done():
-        waiter.set_result(is_notified)
 
 
 class ClusterView:

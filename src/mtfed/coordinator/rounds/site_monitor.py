@@ -12,7 +12,7 @@ from typing import NoReturn, Protocol
 from msgspec.structs import asdict
 
 from mtfed.coordinator.cluster.peers import Peers
-from mtfed.coordinator.cluster.view import ClusterView, Signal
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.liveness import (
     SILENCE_TIMEOUT_SECONDS,
     LivenessTable,
@@ -35,6 +35,7 @@ from mtfed.protocol.site_api import (
     Phase,
     PollRequest,
 )
+from mtfed.runtime.signals import Signal
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25

@@ -7,12 +7,14 @@ from typing import Literal
 
 from mtfed.data.store.batches import ChangeCounts
 
+SourceFormat = Literal["table", "omop", "fhir"]
+
 
 @dataclass(frozen=True, kw_only=True)
 class ImportOptions:
     is_append: bool = False
     """Whether the output directory may hold a dataset, to which the files are added."""
-    source_format: Literal["table", "omop", "fhir"] = "table"
+    source_format: SourceFormat = "table"
     """With a standard's name, each path of events is the directory of an export."""
     encoding: str = "utf-8"
     date_order: str | None = None

@@ -27,8 +27,8 @@ from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.loop import run_site
+from mtfed.site.rounds.permitted_data import PermittedData
 from mtfed.site.rounds.progress import PhaseTracker
-from mtfed.site.rounds.training import PermittedData
 from mtfed.site.state import SecretSeed, SiteState, encode_file
 from mtfed.storage.files import write_atomically
 

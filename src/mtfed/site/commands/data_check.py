@@ -7,7 +7,9 @@ from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import ExclusionReason, FederationResponse, list_withheld_tasks
 from mtfed.site.commands.check_result import CheckResult
 from mtfed.site.privacy_ledger import LedgerFile
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
+from mtfed.site.rounds.declines import DeclineError
+from mtfed.site.rounds.permitted_data import load_permitted_data
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.state import SiteState
 
 _CYCLE_UPDATE_COUNT = 35

@@ -11,7 +11,7 @@ from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
 from mtfed.site.client import connect_site
-from mtfed.site.rounds.training import load_permitted_data
+from mtfed.site.rounds.permitted_data import load_permitted_data
 from mtfed.site.rounds.trial import train_local_round
 from mtfed.site.state import SiteState
 from mtfed.tasks.statistics import describe_scalars

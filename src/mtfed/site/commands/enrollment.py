@@ -23,7 +23,7 @@ from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.privacy_ledger import create_ledger
 from mtfed.site.resources import propose_resources
-from mtfed.site.rounds.training import PermittedData, load_permitted_data
+from mtfed.site.rounds.permitted_data import PermittedData, load_permitted_data
 from mtfed.site.state import (
     AcceptedEpoch,
     Credential,

@@ -31,7 +31,8 @@ from mtfed.protocol.errors import (
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.site.privacy_ledger import BudgetSpentError
-from mtfed.site.rounds.training import SiteTrainer, create_read_policy
+from mtfed.site.rounds.permitted_data import create_read_policy
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.state import SiteState
 from mtfed.site.versions.retained import read_retained_version
 from mtfed.tasks import TaskType, create_task_type

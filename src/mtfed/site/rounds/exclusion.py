@@ -11,9 +11,10 @@ from mtfed.protocol.site_api import DeclineReason, Phase
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.privacy_ledger import LedgerFile, PrivacyLedger
+from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.permission import UnmaskedRoundError
 from mtfed.site.rounds.progress import PhaseTracker
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.rounds.trial import train_local_round
 from mtfed.site.state import SiteState
 from mtfed.site.versions.store import VersionStore

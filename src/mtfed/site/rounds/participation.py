@@ -19,10 +19,11 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.records import UpdateRecord
 from mtfed.site.rounds.baselines import StoredBaselines
+from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.early_upload import EarlyUpload
 from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import SiteState, StateFile, StateVersion, read_recomputable_file
 from mtfed.site.versions.store import VersionStore

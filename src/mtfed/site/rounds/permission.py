@@ -9,7 +9,7 @@ from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.configuration import Policy
 from mtfed.site.egress_log import read_records
 from mtfed.site.records import ResponseRecord
-from mtfed.site.rounds.training import DeclineError, translate_errors
+from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.state import SiteState
 from mtfed.storage.files import write_atomically
 

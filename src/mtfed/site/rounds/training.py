@@ -1,179 +1,41 @@
-"""A site's data and trainer behind its policy. Every local failure leaves this module as a code."""
+"""A site's trainer behind its policy. Every local failure leaves this module as a code."""
 
-import contextlib
 import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 
 import msgspec
 import numpy as np
-from polars.exceptions import PanicException
 
 from mtfed.codec import Model
 from mtfed.codec.outputs import split_model
-from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
-from mtfed.data.labels.report_range import find_unreportable_tasks
-from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks
-from mtfed.data.meds.directory import compute_label_fingerprint
-from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.dataset import compute_fingerprint
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError, VerificationError
+from mtfed.protocol.errors import DataMismatchError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
-from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.protocol.site_api import DeclineReason
 from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.privacy_ledger import (
-    BudgetSpentError,
     LedgerFile,
     PrivacyLedger,
-    open_ledger,
 )
-from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
+from mtfed.site.rounds.admission import Admission
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
+from mtfed.site.rounds.declines import DeclineError, translate_errors
+from mtfed.site.rounds.permitted_data import PermittedData, create_read_policy, load_permitted_data
 from mtfed.site.state import SiteState
-from mtfed.site.task_definitions import derive_site_labels
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
 from mtfed.updates.target_time import TRANSFER_FACTOR
 
 _logger = logging.getLogger(__name__)
-
-
-class DeclineError(MtfedError):
-    """The site cannot take part in a round. Only `reason` leaves the site: the message may name a patient."""
-
-    def __init__(self, reason: DeclineReason, message: str) -> None:
-        super().__init__(message)
-        self.reason = reason
-
-
-@contextlib.contextmanager
-def translate_errors(reason: DeclineReason) -> Iterator[None]:
-    """Raise `DeclineError` in place of any exception, including those of a custom encoder."""
-    try:
-        yield
-    except DeclineError:
-        raise
-    except DataMismatchError as error:
-        raise DeclineError(DeclineReason(error.reason), str(error)) from error
-    except BudgetSpentError as error:
-        raise DeclineError(DeclineReason.POLICY, str(error)) from error
-    except StorageError as error:
-        raise DeclineError(DeclineReason.DISK_FULL, str(error)) from error
-    except (MtfedError, OSError) as error:
-        raise DeclineError(reason, str(error)) from error
-    except (Exception, PanicException, SystemExit) as error:
-        _logger.exception("unexpected %s", reason)
-        raise DeclineError(reason, f"{type(error).__name__}: {error}") from error
-
-
-@dataclass(frozen=True)
-class PermittedData:
-    dataset: SiteDataset
-    admission: Admission
-    secret_seed: bytes = field(repr=False)
-    ledger: PrivacyLedger | None = None
-    tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
-
-    @property
-    def label_counts(self) -> dict[str, int]:
-        return self.admission.label_counts
-
-    def check_has_task(self) -> None:
-        if not self.label_counts:
-            message = "the policy and the data admit no task; run `mtfed site check`"
-            raise DeclineError(DeclineReason.POLICY, message)
-
-
-def create_read_policy(policy: Policy) -> ReadPolicy:
-    return ReadPolicy(allowed_tasks=policy.allowed_tasks, isolates_subjects=policy.privacy_budget is not None)
-
-
-def load_permitted_data(
-    state: SiteState,
-    configuration: SiteConfiguration,
-    definition: Definition,
-    tasks: Mapping[str, TaskSettings],
-    *,
-    ledger_file: LedgerFile | None = None,
-    is_preview: bool = False,
-) -> PermittedData:
-    """Load the features through the state directory's cache. Labels of other tasks are never read.
-
-    Without `ledger_file` it spends no privacy budget, so nothing that derives from the result may be sent.
-    """
-    derivation = derive_site_labels(state, configuration, tasks)
-    label_fingerprints = {
-        task: compute_label_fingerprint(configuration.data_directory, task)
-        for task in filter(configuration.policy.allows_task, tasks)
-    }
-    dataset = load_site_dataset(
-        configuration.data_directory,
-        features=definition.features,
-        tasks={name: task for name, task in tasks.items() if name not in derivation.exclusions},
-        policy=create_read_policy(configuration.policy),
-        cache_directory=state.cache_directory,
-        rules_path=state.rules_path,
-        is_preview=is_preview,
-    )
-    ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
-    ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)
-    if ledger is not None:
-        ledger.expire_outgrown_counts(
-            count_subjects(configuration.policy, dataset.training),
-            label_fingerprints,
-            max(configuration.policy.minimum_subject_count, 1),
-        )
-    dataset = replace(dataset, warnings=(*dataset.warnings, *derivation.warnings))
-    data = apply_policy(
-        configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
-    )
-    for task, (reason, explanation) in derivation.exclusions.items():
-        data.admission.exclude_task(task, reason, explanation)
-    return data
-
-
-def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:
-    """Under a privacy budget only a stated unit excludes a task, since a test of the labels is a release."""
-    messages = find_misscaled_tasks(data.dataset.training, tasks)
-    if data.ledger is not None:
-        conflicts = find_conflicting_units(data.dataset.training.label_units, tasks)
-        warnings = tuple(f"task {task}: {text}" for task, text in messages.items() if task not in conflicts)
-        for warning in warnings:  # No metric of this site can show the effect.
-            _logger.warning("%s", warning)
-        messages = conflicts
-    else:
-        unreportable_tasks = find_unreportable_tasks(data.dataset.training, tasks).items()
-        warnings = tuple(f"task {task}: {text}" for task, text in unreportable_tasks if task not in messages)
-    data = replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
-    for task in sorted(messages.keys() & data.label_counts):
-        data.admission.exclude_task(task, ExclusionReason.WRONG_LABEL_SCALE, messages[task])
-    return data
-
-
-def apply_policy(
-    policy: Policy,
-    dataset: SiteDataset,
-    tasks: Mapping[str, TaskSettings],
-    *,
-    secret_seed: bytes,
-    ledger: PrivacyLedger | None = None,
-) -> PermittedData:
-    if policy.privacy_budget is None:
-        data = PermittedData(dataset, admit_tasks(policy, dataset.training, tasks), secret_seed)
-    else:
-        ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
-        data = PermittedData(
-            dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
-        )
-    return _exclude_misscaled_tasks(replace(data, tasks=tasks), tasks)
 
 
 class SiteTrainer:

@@ -12,7 +12,8 @@ from mtfed.codec import Model, create_initial_model
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import SiteConfiguration
-from mtfed.site.rounds.training import PermittedData, SiteTrainer
+from mtfed.site.rounds.permitted_data import PermittedData
+from mtfed.site.rounds.training import SiteTrainer
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.encoding import TrainingResult
 
