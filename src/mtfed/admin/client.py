@@ -92,7 +92,7 @@ class AdminClient(Archive):
         self.configuration = self.directory.read_configuration()
         super().__init__(self.configuration.definition_hash)
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
-        self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
+        self.failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
         self._barrier_lock = asyncio.Lock()
         self._invitation_slots = asyncio.Semaphore(_CONCURRENT_INVITATION_COUNT)
         self._position: commands.LogPosition | None = None
@@ -405,7 +405,7 @@ class AdminClient(Archive):
         )
 
     async def _run_with_failover(self, send_request: _RequestSender[T]) -> T:
-        return await self._failover.retry_operation(lambda url: self._send_with_token(send_request, url))
+        return await self.failover.retry_operation(lambda url: self._send_with_token(send_request, url))
 
     async def _send_with_token(self, send_request: _RequestSender[T], url: str) -> T:
         """Read the token for each request, so that a rotation does not interrupt a long command."""

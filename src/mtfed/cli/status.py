@@ -3,18 +3,21 @@
 from collections import Counter
 from collections.abc import Sequence
 from datetime import timedelta
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from rich import filesize
 from rich.text import Text
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, run_with_client
-from mtfed.cli.output import JsonOption, format_time, print_json, print_line, print_table
+from mtfed.cli.output import JsonOption, format_time, print_json, print_line, print_table, print_warning
 from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.cluster import Service
 from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.site_api import ExclusionReason
+
+if TYPE_CHECKING:
+    from mtfed.admin.client import AdminClient
 
 _MAXIMUM_DEFAULT_SITE_COUNT = 20
 _CYCLE_REASONS = {
@@ -44,7 +47,13 @@ def show_status(
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Show the current round, the tasks, the replicas and the sites."""
-    status = run_with_client(admin_directory, lambda client: client.get_status())
+
+    async def fetch_status(client: "AdminClient") -> ClusterStatus:
+        if not as_json:  # The retries outlast an election, which a halted cluster resembles.
+            client.failover.report_outage = lambda error: print_warning(f"retrying after this error: {error}")
+        return await client.get_status()
+
+    status = run_with_client(admin_directory, fetch_status)
     if as_json:
         print_json(status)
         return

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from mtfed.protocol.base import T
 from mtfed.protocol.errors import MtfedError, RequestError, UnavailableError
@@ -22,6 +22,8 @@ class Failover:
         self.urls = list(urls)
         """In order of preference."""
         self.url = self.urls[0]
+        self.report_outage: Callable[[MtfedError], None] = lambda _: None
+        """It is called once for an operation that has failed at every replica, and that is retried."""
         self._retry_seconds = retry_seconds
 
     async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
@@ -39,15 +41,12 @@ class Failover:
                 await self.leave_replica(url, error)
             if failure_count >= len(self.urls) + self.minimum_retry_count and time.monotonic() >= deadline:
                 break
+            if failure_count == len(self.urls):
+                self.report_outage(_combine_errors(errors.values()))
             await self.wait_before_retry(failure_count)
         if not isinstance(errors[url], UnavailableError):
             raise errors[url]
-        for refusal in errors.values():  # A replica that does not answer must not hide another's answer.
-            if isinstance(refusal, RequestError):
-                raise refusal
-        raise UnavailableError(
-            "no replica is available:" + "".join(f"\n  {item}" for item in errors.values())
-        )
+        raise _combine_errors(errors.values())
 
     async def leave_replica(self, url: str, error: Exception) -> None:
         """Select another replica after `error` at `url`, unless a concurrent request has done so."""
@@ -66,3 +65,11 @@ class Failover:
     def _list_urls_after(self, url: str) -> list[str]:
         index = self.urls.index(url) + 1
         return self.urls[index:] + self.urls[:index]
+
+
+def _combine_errors(errors: Collection[MtfedError]) -> MtfedError:
+    """A replica that does not answer must not hide another's answer."""
+    for error in errors:
+        if isinstance(error, RequestError):
+            return error
+    return UnavailableError("no replica is available:" + "".join(f"\n  {error}" for error in errors))
