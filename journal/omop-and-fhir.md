@@ -47,3 +47,15 @@ In the three samples, none of 7,354 billed rows is before its encounter's end. T
 
 A stay within another without `partOf`, two versions of a resource in one file, merged patients, and references by a search. The manual
 lists them. No export of a real hospital was available, so the variants in the tests follow the specifications.
+
+## Two misreads of a visit's dates
+
+**Found by** importing each table again in other spellings of its dates. Both came from using a visit's times before they were resolved.
+
+| Misread | Cause | Fix |
+|---|---|---|
+| A later export that wrote `16:20` for `16:20:00`, or another date order, stored each visit again | The key had the digits of the start's text | The key has the parsed start |
+| With month-first dates, an emergency visit from 5/1 to 5/2 became a stay in hospital | Its length was that of the day-first reading, a month | The length uses the table's date order |
+
+The order is taken from the rows read so far. If the first frame of a file has only ambiguous dates, the import asks for `--date-order`, although a later frame might settle it.
+Carrying both readings to the file's end worked for the key, but not for the stay, which changes the number of events.

@@ -99,6 +99,33 @@ def test_a_nightly_export_may_renumber_its_rows_and_omit_the_vocabulary(import_e
 
 
 @pytest.mark.parametrize(
+    ("start", "other_start"),
+    [
+        ("2024-05-01T16:20", "2024-06-23 08:00"),
+        ("01.05.2024 16:20", "23.06.2024 08:00"),
+        ("5/1/2024 4:20 PM", "6/23/2024 8:00 AM"),
+    ],
+)
+def test_a_visit_is_stored_once_in_any_spelling_of_its_start(import_export, tmp_path, start, other_start):
+    header = "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_start_datetime"
+    import_export(visit_occurrence=[header, f"7,1,9201,,{ADMISSION}", "8,1,9201,,2024-06-23 08:00:00"])
+    expected = list_events(tmp_path / "meds")
+    import_export(visit_occurrence=[header, f"7,1,9201,,{start}", f"8,1,9201,,{other_start}"])
+    assert list_events(tmp_path / "meds") == expected
+    assert pl.read_parquet(tmp_path / "meds/data").height == 2
+
+
+@pytest.mark.parametrize("date_format", ["%d.%m.%Y", "%m/%d/%Y"])
+def test_an_emergency_visit_over_midnight_is_no_stay_in_either_date_order(
+    import_export, tmp_path, date_format
+):
+    dates = [datetime(2024, 5, day).strftime(date_format) for day in (1, 2, 12, 13)]
+    lines = [f"{index},1,9203,32817,,{dates[index]} 23:00,{dates[index + 1]} 02:00" for index in (0, 2)]
+    import_export(visit_occurrence=[VISIT_HEADER, *lines])
+    assert sorted(pl.read_parquet(tmp_path / "meds/data")["code"]) == 2 * ["ED_OUT"] + 2 * ["ED_REGISTRATION"]
+
+
+@pytest.mark.parametrize(
     ("cells", "expected"),
     [
         ("2024-05-01 14:00,32821,7", DISCHARGE),

@@ -99,7 +99,7 @@ def _create_reader(name: str, path: Path, vocabulary: Vocabulary, times: TimePar
     return _Reader(
         ["person_id", f"{prefix}_concept_id", f"{prefix}_start_date"],
         [*list_time_columns(f"{prefix}_start"), *list_time_columns(f"{prefix}_end"), *_VISIT_COLUMNS],
-        lambda cells: list_encounter_events(_list_encounters(cells, prefix), times),
+        lambda cells: list_encounter_events(_list_encounters(cells, prefix), times, has_start_keys=True),
     )
 
 
@@ -122,11 +122,7 @@ def _list_deaths(cells: pl.DataFrame) -> pl.DataFrame:
 
 def _list_encounters(cells: pl.DataFrame, prefix: str) -> pl.DataFrame:
     """Of the table `visit_detail`, only the stays in intensive care are events."""
-    concept, start, is_part = (
-        pl.col(f"{prefix}_concept_id"),
-        select_time(f"{prefix}_start"),
-        prefix != "visit",
-    )
+    concept, is_part = pl.col(f"{prefix}_concept_id"), prefix != "visit"
     disposition, text, admission = (pl.coalesce(names) for names in _DISPOSITION_COLUMNS.values())
     kind = concept.replace_strict(_VISIT_KINDS, default=codes.OUTPATIENT)
     if is_part:
@@ -135,11 +131,10 @@ def _list_encounters(cells: pl.DataFrame, prefix: str) -> pl.DataFrame:
         "line",
         pl.when(not is_part).then("visit_occurrence_id").alias(ENCOUNTER_ID),
         subject_id=_PERSON,
-        # With its start as the key, a visit's end may be corrected.
-        result_id=pl.concat_str(_PERSON, concept, start.str.replace_all(r"\D", ""), separator="/"),
+        result_id=pl.concat_str(_PERSON, concept, pl.lit(""), separator="/"),
         status=None,
         kind=kind,
-        start=start,
+        start=select_time(f"{prefix}_start"),
         end=pl.when(pl.col("visit_type_concept_id").ne_missing(_STILL_PATIENT)).then(
             select_time(f"{prefix}_end")
         ),

@@ -29,20 +29,25 @@ unknown class, and `is_part` that it belongs to another one."""
 _LONGEST_VISIT = timedelta(hours=24)
 
 
-def list_encounter_events(encounters: pl.DataFrame, times: TimeParser) -> pl.DataFrame:
-    """A visit that has become a stay in hospital is also an admission, which is known only at its end."""
+def list_encounter_events(
+    encounters: pl.DataFrame, times: TimeParser, *, has_start_keys: bool = False
+) -> pl.DataFrame:
+    """A visit that has become a stay in hospital is also an admission, which is known only at its end.
+
+    With `has_start_keys`, the start completes each `result_id`, so that a later export may correct the end.
+    """
     kind = pl.col("kind")
     encounters = encounters.with_columns(pl.col("start", "end").fill_null("")).filter(pl.col("start") != "")
-    parsed = times.parse_column(times.parse_column(encounters, "start", name=None), "end", name=None)
-    start, end = select_instant("start", 0, is_end=False), select_instant("end", 0, is_end=False)
+    parsed = times.parse_column(times.parse_column(encounters, "start", name="time"), "end", name="time")
+    order_index = times.dates.resolve_index()
+    start, end = (select_instant(prefix, order_index, is_end=False) for prefix in ("start", "end"))
+    if has_start_keys:
+        parsed = parsed.with_columns(pl.col("result_id") + start.dt.strftime("%Y%m%d%H%M%S"))
     now = datetime.now() + timedelta(days=1)
     # An end before the start is wrong, and one in the future, such as 2099-12-31, has not occurred.
-    is_reversed = (
-        select_instant("end", 0, is_end=True) + pl.duration(days=is_midnight(end).cast(pl.Int32)) < start
-    )
-    lacks_end = (is_reversed & pl.col("end_1").is_null() & pl.col("start_1").is_null()) | (
-        (end > now) & (start <= now)
-    )
+    period_end = select_instant("end", order_index, is_end=True)
+    is_reversed = period_end + pl.duration(days=is_midnight(end).cast(pl.Int32)) < start
+    lacks_end = is_reversed | ((end > now) & (start <= now))
     parsed = parsed.with_columns(end=pl.when(lacks_end).then(pl.lit("")).otherwise("end"))
     duration = end - start
     may_be_stay = ~pl.col("is_part") & (
