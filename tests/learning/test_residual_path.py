@@ -9,6 +9,8 @@ from mtfed.learning.directive import get_directive
 from mtfed.learning.linear_path import RESIDUAL_ROW
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.training import held_out_sums
+from mtfed.model.training.row_budget import RowBudget, RowLimits
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -55,3 +57,19 @@ def test_the_residual_learns_what_distinguishes_the_sites_and_is_served(tmp_path
     assert measure_error(federation, corrected) < min(0.16, measure_error(federation, model))
     finish_cycle(federation)
     assert measure_error(federation, federation.model) < 0.14
+
+
+def test_a_slow_sites_residual_embeds_only_the_rows_of_its_budget_and_still_learns(tmp_path, monkeypatch):
+    row_counts = []
+
+    def count_rows(*arguments, rows):
+        row_counts.append(len(rows))
+        return compute_outputs(*arguments, rows=rows)
+
+    monkeypatch.setattr(held_out_sums, "compute_outputs", count_rows)
+    monkeypatch.setattr(RowBudget, "select_limits", lambda *_, **__: RowLimits(head_fraction=0.5))
+    datasets = [create_ward_rows(seed % 2, 1000, seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"days": REGRESSION, "rare": BINARY}, datasets)
+    finish_cycle(federation)
+    assert 375 < min(row_counts) <= max(row_counts) < 525  # Half of 900, within 5 standard deviations.
+    assert measure_error(federation, federation.model) < 0.16

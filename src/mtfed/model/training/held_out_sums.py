@@ -148,14 +148,26 @@ def _draw_rows(
 
 
 def _score_heads(context: RoundContext, states: Mapping[str, PathState], rows: SubjectRows) -> Tensor:
-    """Return `[row_count, len(states)]`: the base version's head outputs, or 0 unless a residual trains."""
-    if not any(state.residual_annealing for state in states.values()):
-        return torch.zeros(len(rows.rows), len(states))
-    model, features = (
-        Model(context.inputs.base.encoder, context.inputs.base.heads),
-        context.dataset.training.features,
-    )
-    return torch.from_numpy(compute_outputs(context.encoder, model, states, features, rows=rows.rows))
+    """Return `[row_count, len(states)]`: the base version's head outputs, or NaN where no residual reads one.
+
+    Beyond `residual_row_limit`, the residuals train on a random part of the subjects. Those stand only for
+    themselves, because an expansion would multiply the noise, which already limits a residual.
+    """
+    outputs = torch.full((len(rows.rows), len(states)), torch.nan)
+    columns = [name in states and states[name].residual_annealing > 0 for name in context.statistics]
+    indexes = np.flatnonzero(~rows.targets[:, columns].isnan().all(1).numpy())
+    if len(indexes) > context.residual_row_limit:
+        subject_ids = context.dataset.training.subject_ids[rows.rows[indexes]]
+        draws = KeyedNoise(derive_key(context.key, "residual"), subject_ids).draw_uniform()
+        indexes = indexes[draws * len(indexes) < context.residual_row_limit]
+    if len(indexes):
+        model = Model(context.inputs.base.encoder, context.inputs.base.heads)
+        outputs[indexes] = torch.from_numpy(
+            compute_outputs(
+                context.encoder, model, states, context.dataset.training.features, rows=rows.rows[indexes]
+            )
+        )
+    return outputs
 
 
 def _assign_folds(context: RoundContext, dataset: Dataset, rows: SubjectRows) -> Tensor:

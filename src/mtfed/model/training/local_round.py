@@ -88,6 +88,8 @@ class RoundContext:
     """For each task of the directive's `loss_weights`."""
     cached_results: dict[object, Any] = field(repr=False)
     """They last as long as the trainer and its data."""
+    residual_row_limit: float = math.inf
+    """The linear residuals embed about this many rows at most. A `RowBudget` sets it."""
 
     def compute_once(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         """Return `function(dataset.training, *arguments)`, which is too slow to repeat in each round."""

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 import torch
@@ -82,6 +83,9 @@ def train_locally(
             send_delta(result)
         if not context.class_minimum:
             samples = split_head_sample(context, sample, cache.embed_rows(sample.rows), limits.head_fraction)
+    if limits.head_fraction < 1:
+        row_limit = limits.head_fraction * sampler.estimate_head_row_count()
+        context = replace(context, residual_row_limit=row_limit)
     with row_budget.measure_fixed_work():
         add_other_terms(context)
     for index, (name, rows) in enumerate(samples.items()):

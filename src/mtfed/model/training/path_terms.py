@@ -63,6 +63,7 @@ def sum_path_terms(
     """Return the round's fields for `rows` of `inputs`, which have all rows of their subjects, in order.
 
     The other arrays have one item for each of `rows`. A subject's `weights` add up to 1 on average.
+    The residual omits the rows whose `head_outputs` are NaN.
     """
     batch, weights, bounds = inputs.batch, weights[:, None], get_path_bounds(state)
 
@@ -100,7 +101,9 @@ def sum_path_terms(
         "path_gradient": sum_inputs(row_gain * weights * errors, shift, "path_gradient"),
     }
     if state.residual_annealing:
-        outputs = head_outputs[:, None] + compute_path_outputs(inputs, path[RESIDUAL_ROW, None])[rows]
+        weights = weights * ~head_outputs[:, None].isnan()
+        outputs = compute_path_outputs(inputs, path[RESIDUAL_ROW, None])[rows]
+        outputs += head_outputs[:, None].nan_to_num()
         errors = loss.compute_gradients(outputs, targets[:, None])
         sums["residual_gradient"] = sum_inputs(row_gain * weights * errors, shift[:-1], "residual_gradient")
         direction = path[RESIDUAL_DIRECTION_ROW, None, WEIGHT_INDEXES]
