@@ -4,7 +4,8 @@ import functools
 from statistics import fmean
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
-from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
+from mtfed.model.encoders.architectures import WideEncoder
+from mtfed.model.encoders.factories import BUILTIN_FACTORIES
 from mtfed.protocol.definition import DEFINITION_VERSION
 from mtfed.simulation.synthetic import synthesize_cohort
 

@@ -10,8 +10,9 @@ import pytest
 import torch
 
 from mtfed.codec import create_initial_model
-from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
+from mtfed.model.encoders.architectures import WideEncoder
 from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.factories import BUILTIN_FACTORIES
 from mtfed.model.encoders.gated_block import GatedBlock, Quantizer, has_kernel
 from mtfed.model.encoders.vectors import INPUT_LIMIT
 from mtfed.protocol.definition import DEFINITION_VERSION, Subspace

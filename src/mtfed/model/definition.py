@@ -11,9 +11,9 @@ import torch
 from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_new_features
 from mtfed.data.vocabulary import normalize_spelling
-from mtfed.model.encoders.architectures import BUILTIN_FACTORIES
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.encoder_checks import check_initial_encoder
+from mtfed.model.encoders.factories import BUILTIN_FACTORIES
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import (

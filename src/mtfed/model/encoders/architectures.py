@@ -1,7 +1,7 @@
 """The built-in encoders. journal/encoder.md records the alternatives."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from itertools import compress
 
@@ -30,43 +30,31 @@ _ACTIVE_CODE_COUNT = 32
 """The input layer's fan-in counts at most this many codes, because a row has events of few of them."""
 _WIDE_WIDTH = INPUT_SIZE
 _WIDE_GATE_COUNT = 121 * CHUNK_GATE_COUNT
-_BRANCH_WIDTH = 512
-_BRANCH_HIDDEN_WIDTH = 4864
-_BRANCH_BLOCK_COUNT = 8
 _GATE_BIAS_BOUND = 2.0
 _FILTER_STEP_SCALE = 0.05
 _TAIL_STEP_SCALE = 0.02
 _PROJECTION_RATE_FACTOR = 0.4
-_BRANCH_RATE_FACTOR = 0.01
 
-_Filters = Sequence[Mapping[int, float]]
+Filters = Sequence[Mapping[int, float]]
 
 
-def _weigh_bins(*weights: float) -> dict[int, float]:
+def weigh_bins(*weights: float) -> dict[int, float]:
     return dict(enumerate(weights, BIN_VALUES.start))
 
 
-FIXED_FILTERS: _Filters = (
-    {MEAN: 0.25, LAST: 0.1, MINIMUM: 0.05, MAXIMUM: 0.05} | _weigh_bins(0.45, 0.35, 0.45, 0.25),  # Level.
+FIXED_FILTERS: Filters = (
+    {MEAN: 0.25, LAST: 0.1, MINIMUM: 0.05, MAXIMUM: 0.05} | weigh_bins(0.45, 0.35, 0.45, 0.25),  # Level.
     {LAST: 0.7, MEAN: -0.7},  # Latest change.
-    _weigh_bins(-0.2, -0.8, 0.4, 0.45),  # Trend.
+    weigh_bins(-0.2, -0.8, 0.4, 0.45),  # Trend.
     {MAXIMUM: 0.25, MINIMUM: -0.25},  # Range.
     {LOG_COUNT: 0.7},
     {RECENCY: 0.35},
 )
 _OCCURRENCE_FILTERS = range(4, 6)
 """The other fixed filters are zero for a code without a value."""
-_VERSION_1_FILTERS: _Filters = (
-    {MEAN: 0.5, LAST: 0.25, MINIMUM: 0.125, MAXIMUM: 0.125},
-    {LAST: 1.0, MEAN: -1.0},
-    _weigh_bins(-0.3, -0.7, 0.5, 0.5),
-    {MAXIMUM: 0.5, MINIMUM: -0.5},
-    {LOG_COUNT: 1.0},
-    {RECENCY: 0.5},
-)
 
 
-def create_filter_matrix(filters: _Filters) -> Tensor:
+def create_filter_matrix(filters: Filters) -> Tensor:
     """Return `[CHANNEL_COUNT, len(filters)]`."""
     return torch.tensor(
         [[weights.get(channel, 0.0) for weights in filters] for channel in range(CHANNEL_COUNT)]
@@ -118,7 +106,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         features: Sequence[FeatureSpec],
         *,
         width: int,
-        filters: _Filters,
+        filters: Filters,
         active_code_count: float = math.inf,
         has_basis: bool = False,
         is_compact: bool = False,
@@ -327,73 +315,3 @@ class WideEncoder(BuiltinEncoder):
                 output, (biases.add(gates, alpha=2).sigmoid_() - 0.5) * values, projection, alpha=2
             )
         return output
-
-
-class Version2LargeEncoder(SmallEncoder):
-    """The "40m" of definition version 2: `SmallEncoder`, and then a slowly trained residual branch."""
-
-    def __init__(self, features: Sequence[FeatureSpec]) -> None:
-        super().__init__(features, active_code_count=math.inf, has_basis=False)
-        add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
-        self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
-        self._blocks = [
-            (
-                add_matrix(f"branch_{index}_expansion", _BRANCH_WIDTH, _BRANCH_HIDDEN_WIDTH),
-                add_matrix(f"branch_{index}_projection", _BRANCH_HIDDEN_WIDTH, _BRANCH_WIDTH),
-            )
-            for index in range(_BRANCH_BLOCK_COUNT)
-        ]
-        self.branch_output = self._add_matrix(
-            "branch_output", _BRANCH_WIDTH, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1
-        )
-
-    def forward(self, batch: Batch) -> Tensor:
-        hidden = super().forward(batch)
-        return torch.addmm(
-            hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
-        )
-
-
-class Version1Encoder(BuiltinEncoder):
-    """The residual MLP of the federations whose definition has format version 1."""
-
-    def __init__(
-        self, features: Sequence[FeatureSpec], *, width: int, hidden_width: int, block_count: int
-    ) -> None:
-        super().__init__(features, width=width, filters=_VERSION_1_FILTERS)
-        add_matrix = partial(self._add_matrix, rate_factor=EMBEDDING_SIZE / width / block_count)
-        self._blocks = [
-            (
-                add_matrix(f"block_{index}_expansion", width, hidden_width),
-                add_matrix(f"block_{index}_projection", hidden_width, width),
-            )
-            for index in range(block_count)
-        ]
-        self._has_output_layer = width != EMBEDDING_SIZE
-        if self._has_output_layer:
-            self.output_weight = add_matrix("output_weight", width, EMBEDDING_SIZE)
-
-    def forward(self, batch: Batch) -> Tensor:
-        hidden = _apply_blocks(self._embed_codes(batch), self._blocks)
-        return hidden @ self.output_weight if self._has_output_layer else hidden
-
-
-def _apply_blocks(hidden: Tensor, blocks: Sequence[tuple[Tensor, Tensor]]) -> Tensor:
-    for expansion, projection in blocks:
-        hidden = torch.addmm(hidden, functional.silu(hidden @ expansion), projection)
-    return hidden
-
-
-BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[Sequence[FeatureSpec]], BuiltinEncoder]] = {
-    ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
-    ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
-    ("small", 2): partial(SmallEncoder, active_code_count=math.inf, has_basis=False),
-    ("40m", 2): Version2LargeEncoder,
-    ("small", 3): partial(SmallEncoder, has_basis=False),
-    ("40m", 3): partial(WideEncoder, has_basis=False, is_compact=False),
-    ("small", 4): SmallEncoder,
-    ("40m", 4): partial(WideEncoder, is_compact=False),
-    ("small", 5): SmallEncoder,
-    ("40m", 5): WideEncoder,
-}
-"""The keys are an encoder's name and the definition's format version."""

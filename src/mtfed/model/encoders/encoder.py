@@ -16,15 +16,11 @@ from mtfed.codec import Vector
 from mtfed.codec.buffers import allocate_vector
 from mtfed.codec.linear_paths import FILTER_COUNT
 from mtfed.data.features import CHANNEL_COUNT
-from mtfed.model.encoders.architectures import (
-    BUILTIN_FACTORIES,
-    EMBEDDING_SIZE,
-    BuiltinEncoder,
-    EncoderControls,
-)
+from mtfed.model.encoders.architectures import EMBEDDING_SIZE, BuiltinEncoder, EncoderControls
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.code_rows import CodeRows
 from mtfed.model.encoders.device import cast_operands, select_device
+from mtfed.model.encoders.factories import BUILTIN_FACTORIES
 from mtfed.model.encoders.gated_block import Quantizer
 from mtfed.model.encoders.linear_layers import replace_linear_passes
 from mtfed.model.encoders.random_rows import create_random_rows

@@ -10,9 +10,10 @@ import numpy as np
 from mtfed.codec.migration import AxisRuns, IndexRun
 from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.rules.codes import CodeMatcher
-from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, BuiltinEncoder
+from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.code_rows import RowRanges
 from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.factories import BUILTIN_FACTORIES
 from mtfed.protocol.base import Count, Struct
 from mtfed.protocol.code_selection import PATH_LIMITS, mark_first_codes
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, FeatureSpec
