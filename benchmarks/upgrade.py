@@ -109,14 +109,14 @@ def upgrade_federation(
                     f"site enroll {name}.json --data-directory cohort/sites/{name} --state-directory {name}"
                 )
             old_sites.enter_context(old.run_sites(names))
-            version = old.wait_for_status(lambda status: status["latest"]["version"] >= upgrade_version)
+            old.wait_for_status(lambda status: status["latest"]["version"] >= upgrade_version)
+            old.run_command("admin pause")  # Otherwise the cycle would end during the next commands.
+            version = old.wait_for_status(lambda status: status["current_round"] is None)
             old.report_version(version, "before the upgrade")
             old.run_command(f"predict export-{version} cohort/test --output-directory old-predictions")
-            old.run_command("admin pause")  # At continuous pace, retention would outrun the audit.
-            old.wait_for_status(lambda status: status["current_round"] is None)
             old.run_command("audit")
-            old.run_command("admin resume")
             old.run_command("coordinator backup --output-directory old-backup")
+            old.run_command("admin resume")
 
         stack.enter_context(new.run_replicas())
         last_version = new.wait_for_status(

@@ -93,6 +93,8 @@ def main(release, commit, reader_commit=None):
                 (directory / "meds/metadata/code_mapping.csv").write_text(
                     f"{mapping}CULTURE,,CULTURE,,,yes\n"
                 )
+            if version >= (0, 5, 0) and case == "relative":  # A privacy budget needs its rules stated.
+                _run_python(source, "-m", "mtfed", "data", "prepare", directory / "meds", "--accept")
             _run_python(reader_source, Path(__file__).with_name("import_results.py"), directory)
         SAMPLE_DIRECTORY.mkdir(exist_ok=True)
         with tarfile.open(SAMPLE_DIRECTORY / f"{release}.tar.xz", "x:xz") as archive:  # Never replaced.

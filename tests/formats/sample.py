@@ -1,6 +1,6 @@
 """A sample of everything that one release stores. `python -m tests.formats.sample` adds this release's.
 
-After one refused round, five sites train a tiny encoder under masks and validate it twice. The
+After one refused round, five sites train a tiny encoder under masks, and validate it. The
 sample's keys protect nothing else.
 """
 
@@ -18,13 +18,14 @@ from torch import nn
 import mtfed
 from mtfed.admin.backup import create_backup
 from mtfed.admin.client import AdminClient
+from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.export import export_version
-from mtfed.admin.provisioning import initialize_cluster
+from mtfed.admin.provisioning import initialize_cluster, rotate_certificates
 from mtfed.coordinator.replica import run_replica
 from mtfed.learning.state import read_state
 from mtfed.protocol.base import format_json
-from mtfed.protocol.cluster import ReplicaAddress
-from mtfed.protocol.configuration import format_toml
+from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths
+from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.simulation.registration import register_tasks
@@ -37,7 +38,7 @@ from tests.site.federation import wait_for_installation, wait_until, write_datas
 
 SAMPLE_DIRECTORY = Path(__file__).with_name("samples")
 _SITE_IDS = ("alpha", "beta", "gamma", "delta", "epsilon")
-_LAST_VERSION = 16
+_LAST_VERSION = 24
 ENCODER = "tests.formats.sample:create_encoder"
 
 
@@ -72,6 +73,14 @@ async def train_sites(directory, admin, version, **changes):
 
 def update_site_configuration(state, **changes):
     state.configuration_path.write_bytes(format_toml(replace(state.read_configuration(), **changes)))
+
+
+def move_replica(sample, address):
+    """Give the sample's replica a free port and a current certificate."""
+    admin, path = AdminDirectory(sample / "admin"), ReplicaPaths(sample / "replica").configuration
+    admin.write_configuration(replace(admin.read_configuration(), replicas=(address,)))
+    path.write_bytes(format_toml(replace(read_toml(path, ReplicaConfiguration), replicas=(address,))))
+    rotate_certificates(admin.root, sample)
 
 
 async def _add_sites(directory, admin, site_ids):

@@ -1,4 +1,4 @@
-"""A directory that any release has imported gives the features and labels that release 0.4.3 read from it."""
+"""A directory that any release has imported gives the features and labels that its sample has stored."""
 
 import shutil
 import tarfile
@@ -49,7 +49,7 @@ def assert_expected_results(directory, part, *, changed_tasks=(), changed_codes=
 
 def list_changed_tasks(release, case):
     """List the tasks with rows at which release 0.4.3 guessed, and could use later results."""
-    if release == "0.1.0" or not case.startswith("stated_"):
+    if release == "0.1.0" or release >= "0.5" or not case.startswith("stated_"):
         return []
     if case == "stated_offset":  # It assumed daylight saving time.
         return ["death", "readmission"]
@@ -72,12 +72,14 @@ def test_an_imported_directory_gives_the_same_features_and_labels(tmp_path, rele
 
 
 @pytest.mark.parametrize(
-    ("release", "case"), [sample for sample in SAMPLES if sample[0] in ("0.2.0", "0.4.3")]
+    ("release", "case"), [sample for sample in SAMPLES if sample[0] in ("0.2.0", "0.4.3", "0.5.0")]
 )
 def test_a_site_with_a_privacy_budget_continues(tmp_path, release, case):
-    """Its results at 00:00 within an hourly series are no longer a day late."""
+    """After a migration, its results at 00:00 within an hourly series are no longer a day late."""
     directory = extract_case(release, case, tmp_path)
-    if case in ("local", "foreign") or (
+    if release >= "0.5":
+        assert_expected_results(directory, "budget")
+    elif case in ("local", "foreign") or (
         release == "0.4.3" and case in ("offsets", "stated_east", "stated_west")
     ):
         assert_expected_results(directory, "budget", changed_codes=["GLUCOSE"])

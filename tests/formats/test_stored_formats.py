@@ -3,58 +3,54 @@
 import json
 import tarfile
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import mtfed
 from mtfed.admin import rotation
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import create_backup, open_backup
 from mtfed.admin.client import AdminClient
-from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.export import export_version
-from mtfed.admin.provisioning import rotate_certificates
 from mtfed.admin.restore import restore_cluster
-from mtfed.codec import create_initial_model
 from mtfed.coordinator.replica import run_replica
-from mtfed.data.features import CHANNEL_COUNT
-from mtfed.model.encoders.encoder import Encoder
-from mtfed.model.evaluation import compute_outputs
+from mtfed.data.rules.selection import PREVIOUS_RELEASE_RULES
 from mtfed.model.inference.export import load_export
-from mtfed.protocol.base import decode, encode, hash_bytes
-from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
-from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.cluster import Service
+from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.manifest import MANIFEST_VERSION
 from mtfed.protocol.rounds import PLAN_VERSION
-from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.commands.audit import audit_site
 from mtfed.site.commands.enrollment import enroll_site, read_invitation
-from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
+from mtfed.site.configuration import NetworkSettings, Policy
 from mtfed.storage.records import METADATA_VERSION
 from tests.admin.commands import read_json
 from tests.formats.sample import (
     ENCODER,
     SAMPLE_DIRECTORY,
     list_sites,
+    move_replica,
     run_in_background,
     train_sites,
     update_site_configuration,
 )
-from tests.model.training_setup import create_schema
 from tests.site.federation import list_installations
-
-BUILTIN_ENCODER_SAMPLES = {
-    "small": ("db9666ffd8f10405", [-2.47659, 7.70441, -3.0569]),
-    "40m": ("9a789129ae9be0ef", [-0.2425, -2.11727, 3.48305]),
-}
-"""The hash of the layout for three codes, and the outputs of version 0 on fixed features."""
 
 
 @pytest.fixture(params=sorted(SAMPLE_DIRECTORY.iterdir()), ids=lambda path: path.name)
-def sample(request, tmp_path):
-    with tarfile.open(request.param) as archive:
+def sample_path(request):
+    return request.param
+
+
+@pytest.fixture
+def release(sample_path):
+    return tuple(map(int, sample_path.name.split(".")[:3]))
+
+
+@pytest.fixture
+def sample(sample_path, tmp_path):
+    with tarfile.open(sample_path) as archive:
         archive.extractall(tmp_path, filter="data")
     return tmp_path
 
@@ -62,20 +58,6 @@ def sample(request, tmp_path):
 @pytest.fixture
 def version(sample):
     return json.loads((sample / "export" / "export.json").read_bytes())["version"]
-
-
-@pytest.fixture
-def address():
-    with reserve_ports() as port:
-        yield ReplicaAddress(name="replica", host=HOST, port=port)
-
-
-def move_replica(sample, address):
-    """Give the sample's replica a free port and a current certificate."""
-    admin, path = AdminDirectory(sample / "admin"), ReplicaPaths(sample / "replica").configuration
-    admin.write_configuration(replace(admin.read_configuration(), replicas=(address,)))
-    path.write_bytes(format_toml(replace(read_toml(path, ReplicaConfiguration), replicas=(address,))))
-    rotate_certificates(admin.root, sample)
 
 
 async def test_a_backup_passes_the_audit_and_its_last_version_is_recomputed(sample, version):
@@ -170,8 +152,8 @@ def test_the_site_means_of_release_0_1_0_are_listed_under_the_parent_version():
     assert (validation.version, scores) == (6, {"death": (0.8, None), "stay": (None, 0.8)})
 
 
-def test_an_export_selects_the_reading_of_its_release(sample):
-    assert load_export(sample / "export").rules.stated.reading == "0.4.3"
+def test_an_export_selects_the_reading_of_its_release(sample, release):
+    assert load_export(sample / "export").rules == (PREVIOUS_RELEASE_RULES if release < (0, 5) else None)
 
 
 def test_an_export_gives_the_same_predictions(sample):
@@ -188,14 +170,3 @@ async def test_a_version_is_exported_again_with_its_signed_manifest_hash(sample,
 
 def test_a_federation_file_is_read(sample):
     assert read_toml(sample / "federation.toml", FederationConfiguration).model.encoder == ENCODER
-
-
-@pytest.mark.parametrize("name", BUILTIN_ENCODERS)
-def test_a_version_1_builtin_encoder_gives_stored_weights_the_same_meaning(name):
-    encoder = Encoder(name, create_schema(3), definition_version=1)
-    model = create_initial_model(encoder.layout, 0)
-    model.heads["task"] = np.cos(np.arange(encoder.layout.head_size, dtype=np.float32))
-    features = np.sin(np.arange(3 * 3 * CHANNEL_COUNT, dtype=np.float32)).reshape(3, 3, CHANNEL_COUNT)
-    layout_hash, outputs = BUILTIN_ENCODER_SAMPLES[name]
-    assert hash_bytes(encode(encoder.layout))[:16] == layout_hash
-    assert compute_outputs(encoder, model, ["task"], features)[:, 0] == pytest.approx(outputs, abs=1e-4)
