@@ -88,7 +88,7 @@ async def test_sites_of_three_formats_train_definitions_of_each_task_type(tmp_pa
                     sum(bool(site.excluded_tasks or site.label_counts) for site in status.sites) == 3
                 ),
             )
-            assert "Left out of mortality by their policy (unaccepted_definition): meds" in await run_command(
+            assert "Sites that leave out mortality (unaccepted_definition): meds" in await run_command(
                 "status"
             )
             assert not (tmp_path / "meds/labels").exists()

@@ -184,7 +184,7 @@ def _print_exclusions(status: ClusterStatus) -> None:
         for task, reason in site.excluded_tasks.items() if site.state == "enrolled" else ():
             site_ids.setdefault((task, reason), []).append(site.site_id)
     for (task, reason), names in sorted(site_ids.items()):
-        print_line(f"Left out of {task} by their policy ({reason}): {format_names(names)}.")
+        print_line(f"Sites that leave out {task} ({reason}): {format_names(names)}.")
 
 
 def _print_replicas(status: ClusterStatus) -> None:
