@@ -131,6 +131,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [input-check](input-check.md) | New files of each kind that was misread or refused |
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |
+| | [shared-round-decisions](shared-round-decisions.md) | One set of round decisions for the leader and the in-process federation |
 | | [source-size](source-size.md) | What could be removed from the source, and what could not |
 | | [checker-missed-a-brief-rollback](checker-missed-a-brief-rollback.md) | The checker missed a brief rollback |
 | | [load-test-violations](load-test-violations.md) | Two violations of an independent load test were its own errors |
