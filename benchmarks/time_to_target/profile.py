@@ -1,9 +1,11 @@
 """Where the time of a run's first rounds goes: each phase's tail, the sites' activity, the last uploads."""
 
+import bisect
 import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from statistics import median
 
 import numpy as np
@@ -11,6 +13,7 @@ import numpy as np
 from benchmarks.time_to_target.records import SiteRecord
 from benchmarks.time_to_target.timing import EARLY_ROUND_COUNT, Timing
 from mtfed.cli.output import print_line, print_table
+from mtfed.protocol.base import T
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.measures import compute_quantile
 from mtfed.simulation.network.link import PAYLOAD_FRACTION
@@ -120,8 +123,9 @@ def _print_activity(timing: Timing, rounds: Sequence[_Round]) -> None:
 def _measure_activity(site: SiteRecord, item: _Round, end: float) -> dict[str, float]:
     """Where activities overlap, the first one counts. A link is busy for its bytes divided by its rate."""
     times = np.linspace(item.start, end, math.ceil((end - item.start) / _RESOLUTION_SECONDS) + 1)
-    uplink = [(time, counts.uplink) for time, counts in site.byte_samples]
-    downlink = [(time, counts.downlink) for time, counts in site.byte_samples]
+    byte_samples = _select_samples(site.byte_samples, times)
+    uplink = [(time, counts.uplink) for time, counts in byte_samples]
+    downlink = [(time, counts.downlink) for time, counts in byte_samples]
     byte_seconds = 8 / (1000 * PAYLOAD_FRACTION * site.link.uplink_kilobits_per_second)
     busy_seconds = {
         "Computing": _interpolate_increases(site.member.cpu_samples, times),
@@ -141,7 +145,13 @@ def _measure_activity(site: SiteRecord, item: _Round, end: float) -> dict[str, f
 
 
 def _interpolate_increases(samples: Sequence[tuple[float, float]], times: np.ndarray) -> np.ndarray:
-    return np.diff(np.interp(times, *zip(*samples, strict=True)))
+    return np.diff(np.interp(times, *zip(*_select_samples(samples, times), strict=True)))
+
+
+def _select_samples(samples: Sequence[tuple[float, T]], times: np.ndarray) -> Sequence[tuple[float, T]]:
+    """Return those within `times`, and one more on each side."""
+    start, end = (bisect.bisect(samples, time, key=itemgetter(0)) for time in times[[0, -1]])
+    return samples[max(start - 1, 0) : end + 1]
 
 
 def _print_last_sites(timing: Timing, rounds: Sequence[_Round]) -> None:
