@@ -17,7 +17,9 @@ from msgspec.structs import replace
 
 import mtfed
 from mtfed.admin.client import AdminClient
+from mtfed.admin.provisioning import initialize_cluster
 from mtfed.coordinator.replica import run_replica
+from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import RELEASE
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.configuration import NetworkSettings, PrivacyBudget
@@ -146,11 +148,8 @@ async def _write_sample(port):
         "sites": {site_id: {"region": name} for site_id, name in _DATA_DIRECTORIES.items()},
     }
     Path("federation.toml").write_text(tomli_w.dumps(settings))
-    await run_command(
-        "init", "federation.toml", "--output-directory", "cluster", "--replica", f"{HOST}:{port}"
-    )
-    Path("cluster/admin").rename("admin")
-    Path("cluster/replica-1").rename("replica")
+    address = ReplicaAddress(name="replica", host=HOST, port=port)
+    initialize_cluster(Path("federation.toml"), Path.cwd(), addresses=[address])
     async with run_in_background(run_replica(Path("replica"))), AdminClient(Path("admin")) as admin:
         await wait_for_status(Path("admin"), bool)
         for site_id in _DATA_DIRECTORIES:
