@@ -18,7 +18,7 @@ PRIMARY_LIMITS = CodeLimits(with_value=64, without_value=224)
 """Of a built-in encoder's input layer, from definition version 4 on. Its tail layer reads the other codes."""
 EARLIER_PRIMARY_LIMITS = CodeLimits(with_value=4096, without_value=4096)
 """Of the earlier definition versions, whose stored schemas have no more codes."""
-PATH_LIMITS = CodeLimits(with_value=128, without_value=224)
+PATH_LIMITS = CodeLimits(with_value=512, without_value=224)
 """Of a linear path, which then adds at most 23 kB to an update of its task, or 45 kB with its residual."""
 
 
