@@ -21,6 +21,7 @@ from mtfed.learning.linear_algebra import (
     multiply_arrays,
     sum_rows,
 )
+from mtfed.learning.linear_path import FOLD_COUNT
 from mtfed.protocol.finishing import FinishingState, Matrix, Triple
 from mtfed.protocol.learning import TaskState
 from mtfed.tasks import TaskType
@@ -30,9 +31,16 @@ ROUND_COUNT = 5
 MINIMUM_EVIDENCE = 4.0
 """The `evidence` of about 1 in 20 tasks without a signal exceeds this."""
 
-FIELDS = {"validation_gradient": 3, "fold_gradient": 2, "finishing_curvature": 9, "finishing_mean": 6}
+FIELDS = {
+    "validation_gradient": 3,
+    "fold_gradient": 2,
+    "finishing_curvature": 9,
+    "finishing_mean": 6,
+    "fold_variance": 2,
+}
 """The gradients of the validation subjects, and then of the training subjects. The upper triangles of the
-curvature of all subjects, and then of the training subjects. The six sums of `MEAN_WEIGHTS`."""
+curvature of all subjects, and then of the training subjects. The six sums of `MEAN_WEIGHTS`. The squares of
+a training subject's standardized path output, and of its fold model's deviation from that."""
 FULL_WEIGHT_NORM = 1.5
 """A row whose two standardized outputs have a larger norm gets a lower weight, whatever its label."""
 INPUT_WEIGHTS = np.array([0.5, 1.0, 1.0])
@@ -72,9 +80,10 @@ _DEFAULT_ODDS = 1.5
 _RANGE_ODDS = 0.5
 """The prior odds of a coefficient's default, and their rise with each prior scale in its range. A head that
 explains much of its training labels does the most harm if it has only memorized them."""
-_FOLD_GAIN = 1.12
-_FOLD_ERROR = 0.15
-"""The mean and the deviation of the path's best scale over that of one fold model, which has more noise."""
+_NULL_ODDS = 6.0
+"""The prior odds that a task with a path has no signal at all, so that both coefficients are 0."""
+_FOLD_ERROR = 0.07
+"""The relative deviation of the path's best scale from the one that its fold models imply."""
 _FOLD_VARIANCE_FACTOR = 1.5
 """The folds predict each other, so their errors are correlated."""
 _WEIGHTED_VARIANCE_RATIO = 0.8
@@ -147,12 +156,32 @@ class _Measurement:
     """A quadratic model of the loss, in the coordinates of `FinishingState.coefficients`."""
 
     values: Doubles
-    """The two curvature matrices, each followed by its linear term, and then the last four `MEAN_WEIGHTS`."""
+    """Two curvature matrices, each followed by its linear term, `fold_variance`, and four `MEAN_WEIGHTS`."""
 
     def get_model(self, index: int, basis: Doubles) -> tuple[Doubles, Doubles]:
         """Return the curvature and the linear term of all or, for `index` 1, of the training subjects."""
         rows = self.values[12 * index : 12 * index + 12].reshape(4, 3)
         return multiply_arrays(basis, rows[:3], basis.T), multiply_arrays(basis, rows[3])
+
+    def compute_fold_gain(self) -> float:
+        """Return the path's best scale over that of one fold model.
+
+        Both have the same covariance with new labels, so this is the ratio of their variances. It is
+        `FOLD_COUNT` if the fold models are independent noise.
+        """
+        path_variance, deviation_variance = self.values[24:26].tolist()
+        return min(1 + max(deviation_variance, 0) / max(path_variance, _SCALE_RANGE[0]), FOLD_COUNT)
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Posterior:
+    """Of one standardized coefficient."""
+
+    mean: float
+    evidence: float
+    """Twice the log likelihood ratio of the best value against 0."""
+    null_ratio: float
+    """The likelihood of 0 over the mean likelihood under the prior."""
 
 
 def _expand_triangle(values: Doubles, size: int) -> Doubles:
@@ -185,6 +214,7 @@ def _measure_round(state: FinishingState, sums: TaskStatistics, noise_ratio: flo
         matrix = state.curvature_unit * multiply_arrays(inverse, matrix, inverse.T)
         term = multiply_arrays(matrix, np.array(coefficients)) - multiply_arrays(inverse, gradient)
         parts += [*matrix, term]
+    parts.append(sums["fold_variance"] + [noise_ratio * CURVATURE_BOUND, 0])
     squared_error_sum = squared_error * state.error_limit * state.error_limit
     return _Measurement(
         np.r_[*parts, squared_error_sum, curvature * state.curvature_unit, count, held_out_fraction]
@@ -340,53 +370,55 @@ def _estimate_scales(
         matrix[1, 1] - slope * matrix[0, 1], term[1] - slope * term[0]
     )
     grid, fold_variance = np.arange(_GRID_SIZE) / (_GRID_SIZE - 1), _FOLD_VARIANCE_FACTOR * fold_variance
-    path_mean = path_evidence = 0.0
+    path = _Posterior(mean=0.0, evidence=0.0, null_ratio=0.0)
     if has_path:
-        path_scales = grid * max(2 * fold_estimate, 2 * factor[2, 1], 3 * math.sqrt(min(fold_variance, 1)))
-        path_scales = np.append(path_scales, 0)
-        fold_variances = fold_variance + _FOLD_ERROR * _FOLD_ERROR * path_scales * path_scales
-        path_mean, path_evidence = _compute_posterior(
+        gain = measurement.compute_fold_gain()
+        largest_scale = gain * max(2 * fold_estimate, 3 * math.sqrt(min(fold_variance, 1)))
+        path_scales = grid * max(largest_scale, 2 * factor[2, 1])
+        variances = gain * gain * fold_variance + _FOLD_ERROR * _FOLD_ERROR * path_scales * path_scales
+        path = _compute_posterior(
             path_scales,
-            [
-                (path_estimate, path_variance),
-                (_FOLD_GAIN * fold_estimate, _FOLD_GAIN * _FOLD_GAIN * fold_variances),
-            ],
+            [(path_estimate, path_variance), (gain * fold_estimate, variances)],
             _PRIOR_SCALES[0] / math.sqrt(loss_unit),
         )
-    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path_mean / (1 + memorization)
+    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path.mean / (1 + memorization)
     # A head that understates the path's part also understates its own. More of the path would dilute it.
-    trusted_scale = min(max(path_mean / max(factor[2, 1], _SCALE_RANGE[0]), 1), _MAXIMUM_TRUSTED_SCALE)
+    trusted_scale = min(max(path.mean / max(factor[2, 1], _SCALE_RANGE[0]), 1), _MAXIMUM_TRUSTED_SCALE)
     trust = trust_odds / (trust_odds + max(memorization, 1))
     defaults = min(_DEFAULT_HEAD_SCALE * factor[2, 2], limit), trusted_scale * factor[2, 2]
     head_scales = np.append(grid * _MAXIMUM_HEAD_SCALE * factor[2, 2], defaults)
-    head_mean, head_evidence = _compute_posterior(
+    head = _compute_posterior(
         head_scales,
         [(head_estimate, head_variance)],
         _PRIOR_SCALES[1] / math.sqrt(loss_unit),
         (1 - trust, trust),
     )
+    signal_probability = 1 / (1 + _NULL_ODDS * path.null_ratio * head.null_ratio)
+    path_mean, head_mean = signal_probability * path.mean, signal_probability * head.mean
     fold_scale = min(max(fold_estimate, 0), 3 * path_mean)
     if has_path:  # A noisy path can correlate with the head more than with the labels. It is not subtracted.
         path_mean = max(path_mean, head_mean * factor[2, 1] / factor[2, 2])
-    return np.array([path_mean, head_mean]), fold_scale, path_evidence + head_evidence
+    return np.array([path_mean, head_mean]), fold_scale, path.evidence + head.evidence
 
 
 def _compute_posterior(
     grid: Doubles,
     estimates: list[tuple[float, float | Doubles]],
     prior_scale: float,
-    default_shares: tuple[float, ...] = (1.0,),
-) -> tuple[float, float]:
-    """Return the posterior mean, and twice the log likelihood ratio of the best value against 0.
-
-    `grid` has evenly spaced values from 0, and then one default for each of `default_shares`.
-    """
+    default_shares: tuple[float, ...] = (),
+) -> _Posterior:
+    """`grid` has evenly spaced values from 0, and then one default for each of `default_shares`."""
     deviances = sum_rows(np.array([(grid - mean) * (grid - mean) / variance for mean, variance in estimates]))
     weights = 1 / (grid * grid + prior_scale * prior_scale)
     odds = _DEFAULT_ODDS + _RANGE_ODDS * grid[_GRID_SIZE - 1] / prior_scale
     weights[_GRID_SIZE:] = odds * math.fsum(weights[:_GRID_SIZE].tolist()) * np.array(default_shares)
-    weights *= approximate_exponential((deviances.min() - deviances) / 2)
-    return compute_dot(weights, grid) / math.fsum(weights.tolist()), float(deviances[0] - deviances.min())
+    likelihoods = approximate_exponential((deviances.min() - deviances) / 2)
+    total = compute_dot(weights, likelihoods)
+    return _Posterior(
+        mean=compute_dot(weights * likelihoods, grid) / total,
+        evidence=float(deviances[0] - deviances.min()),
+        null_ratio=float(likelihoods[0]) * math.fsum(weights.tolist()) / total,
+    )
 
 
 def _convert_triple(values: Doubles) -> Triple:

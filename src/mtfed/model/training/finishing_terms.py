@@ -24,6 +24,7 @@ BOUNDS = {
     "fold_gradient": GRADIENT_BOUND,
     "finishing_curvature": CURVATURE_BOUND,
     "finishing_mean": MEAN_BOUND,
+    "fold_variance": CURVATURE_BOUND,
 }
 
 
@@ -83,11 +84,17 @@ def compute_finishing_terms(state: FinishingState, loss: TaskLoss, rows: ScoredR
     weights = torch.ones_like(errors)
     if loss.task_type.is_continuous:  # Newton steps overshoot if a long tail's curvature is clipped alone.
         weights /= (products.norm(dim=1, keepdim=True) / CURVATURE_BOUND).clamp(min=1)
+    path, fold = (
+        state.basis[1][0] + state.basis[1][1] * outputs.clamp(-state.path_limit, state.path_limit)
+        for outputs in (rows.path_outputs, rows.fold_outputs)
+    )
+    squares = fold_curvatures * torch.stack([path, fold - path], dim=1).square()
     terms = [
         weights * sum_subjects(gradients * is_held_out),
         weights * sum_subjects(fold_gradients * (not is_held_out)),
         products,
         torch.cat([errors, others], dim=1),
+        sum_subjects(squares * (not is_held_out)),
     ]
     return {field: values.numpy() for field, values in zip(BOUNDS, terms, strict=True)}
 
