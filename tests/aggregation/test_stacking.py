@@ -14,15 +14,20 @@ from mtfed.tasks.statistics import NOISE_RATIO
 from tests.learning.linear_sites import BINARY, REGRESSION
 
 
-def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, path=None):
-    """Return the bias and the scale of `outputs`. The first tenth of the subjects is for validation."""
+def finish_head(task, outputs, labels, **options):
+    """Return the bias and the scale of `outputs`."""
+    return fit_coefficients(task, outputs, labels, **options)[::2]
+
+
+def fit_coefficients(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, path=None, fold=None):
+    """Return the bias and the scales of `path` and `outputs`. The first tenth is for validation."""
     loss, generator, count = create_task_loss(task), np.random.default_rng([seed, 1]), len(labels) // 10
     path_outputs = torch.tensor(np.zeros(len(labels)) if path is None else path)
     parts = [
         ScoredRows(
             head_outputs=torch.tensor(outputs[part]),
             path_outputs=path_outputs[part],
-            fold_outputs=path_outputs[part],
+            fold_outputs=(path_outputs if fold is None else torch.tensor(fold))[part],
             targets=torch.tensor(labels[part]).double(),
             weights=torch.ones(len(labels[part])).double(),
             subject_indexes=torch.arange(len(labels[part])),
@@ -52,7 +57,7 @@ def finish_head(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, path=
             weight=1.0,
             **options,
         )
-    return state.coefficients[::2]
+    return state.coefficients
 
 
 def draw_labels(task, outputs, generator):
@@ -103,3 +108,32 @@ def test_a_short_path_with_a_long_tail_does_not_cost_a_rare_outcome_its_head():
         labels = draw_labels(BINARY, outputs, generator)
         scales.append(finish_head(BINARY, outputs, labels, seed=seed, path=0.1 * tail)[1])
     assert min(scales) > 0.4, scales
+
+
+@pytest.mark.parametrize("task", [BINARY, REGRESSION], ids=["binary", "regression"])
+@pytest.mark.parametrize("noise_variance", [0, 3])
+def test_a_path_gets_its_own_scale_whatever_the_noise_of_its_fold_models(task, noise_variance):
+    """With that noise, the best scale is 0.25 for one fold model and 0.5 for the mean of three."""
+    ratios = []
+    for seed in range(20):
+        generator = np.random.default_rng(seed)
+        signal, outputs = generator.normal(size=(2, 1500))
+        folds = signal + np.sqrt(noise_variance) * generator.normal(size=(3, len(signal)))
+        labels = draw_labels(task, 0.7 * signal, generator)
+        coefficients = fit_coefficients(task, outputs, labels, seed=seed, path=folds.mean(0), fold=folds[0])
+        ratios.append(coefficients[1] * (1 + noise_variance / 3) / 0.7)
+    assert 0.85 < np.mean(ratios) < 1.12, ratios
+
+
+@pytest.mark.parametrize(
+    ("task", "limit"), [(BINARY, 0.09), (REGRESSION, 0.01)], ids=["binary", "regression"]
+)
+def test_a_path_without_a_signal_lowers_the_scale_of_a_head_with_weak_evidence(task, limit):
+    """The head agrees with 60 validation labels as it can by chance. `limit` is of the output's variance."""
+    variances = []
+    for seed in range(20):
+        generator = np.random.default_rng(seed)
+        labels, (path, noise) = draw_labels(task, np.zeros(600), generator), generator.normal(size=(2, 600))
+        outputs = 0.35 * (labels - labels.mean()) / labels.std() + noise
+        variances.append(np.sum(np.square(fit_coefficients(task, outputs, labels, seed=seed, path=path)[1:])))
+    assert np.mean(variances) < limit

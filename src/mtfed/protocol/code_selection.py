@@ -19,7 +19,7 @@ PRIMARY_LIMITS = CodeLimits(with_value=64, without_value=224)
 EARLIER_PRIMARY_LIMITS = CodeLimits(with_value=4096, without_value=4096)
 """Of the earlier definition versions, whose stored schemas have no more codes."""
 PATH_LIMITS = CodeLimits(with_value=512, without_value=224)
-"""Of a linear path, which then adds at most 23 kB to an update of its task, or 45 kB with its residual."""
+"""Of a linear path, which then adds at most 48 kB to an update of its task, or 94 kB with its residual."""
 
 
 def mark_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> list[bool]:

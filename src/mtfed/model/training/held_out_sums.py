@@ -113,7 +113,7 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
                 terms=values,
                 subject_ids=np.arange(len(values)),
                 bound=bound,
-                spends_budget=field != "fold_gradient",
+                spends_budget=field not in {"fold_gradient", "fold_variance"},
                 group="finishing",
                 expansion_factor=factor,
             )
