@@ -82,7 +82,7 @@ _RANGE_ODDS = 0.5
 explains much of its training labels does the most harm if it has only memorized them."""
 _NULL_ODDS = 6.0
 """The prior odds that a task with a path has no signal at all, so that both coefficients are 0."""
-_FOLD_ERROR = 0.07
+_FOLD_ERROR = 0.11
 """The relative deviation of the path's best scale from the one that its fold models imply."""
 _FOLD_VARIANCE_FACTOR = 1.5
 """The folds predict each other, so their errors are correlated."""
