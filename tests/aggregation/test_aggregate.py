@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "f1b27dd6869250ae3a9bd06a8f9fd6db88b12986449a8a1a3bc1b16e437cc795"
+GOLDEN_MODEL_HASH = "db32470a3f43953e6814c7d85ef965a447dcadc6f3a4c31ef40b087cb2350b38"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

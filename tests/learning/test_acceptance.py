@@ -1,13 +1,22 @@
-"""A configuration of `benchmarks.acceptance` that breaks its rule."""
+"""Configurations of `benchmarks.acceptance` that have broken its rule."""
 
 import pytest
 
 from benchmarks.acceptance.configurations import create_cohort, draw_configuration
-from benchmarks.acceptance.measurement import measure_federation
+from benchmarks.acceptance.measurement import measure_federation, measure_linear_models
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the head keeps a scale above 0")
 def test_a_label_without_a_signal_ends_level_with_a_constant():
     """It has 4 sites, 936 subjects and 41 codes."""
     (result,) = measure_federation(create_cohort(draw_configuration(2019)), absent_fraction=0).values()
     assert result["skill"] > -0.01
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the sums' noise costs the path .04 of skill")
+def test_a_signal_in_many_codes_of_few_subjects_ends_near_a_pooled_linear_model():
+    """It has 2 sites, 555 subjects and 119 codes."""
+    cohort, task = create_cohort(draw_configuration(2002)), "t0-regression-linear-10"
+    pooled_skill = measure_linear_models(cohort, includes_validation=True)[task]["skill"]
+    assert measure_federation(cohort, absent_fraction=0)[task]["skill"] > pooled_skill - 0.03
