@@ -127,3 +127,19 @@ faults, and opened source files only for a finding. Each step ran once.
 
 Left as it is: `status` and `site check` still call a task's subject count its labels. A head that never met its quorum
 raises the miscalibration alert, which is true of its constant prediction; the manual now names that cause.
+
+## Again for 0.5.0
+
+The manual's commands were run from an installed wheel, on three replicas and five sites, and none was wrong. Twenty sample files were each saved in the ways of spreadsheets, locales and editors, 854 files in all.
+
+| Finding | Result |
+|---|---|
+| A wide table's total row became a patient | It is skipped |
+| Two [misreads of an OMOP visit's dates](omop-and-fhir.md#two-misreads-of-a-visits-dates) | Fixed |
+| A definition's name such as `high-lactate` was refused with a regular expression | The message says what a name may have |
+| The shipped service cannot write derived labels, because of `ProtectSystem=strict` | The site guide has the setting. Read from the unit, not run |
+| `predict --index` refuses a CSV file | Left: it would need the import's options for dates and identifiers. The manual says that it is Parquet |
+| OMOP's `year_of_birth` as `1,981` is refused | Left: the error names the line and the value |
+| Five formats had new fields, but the version numbers of 0.4.3 | Raised. Found by comparing the fields of every structure in both releases |
+
+Raising the version of all of a site's files at once failed: a privacy ledger's encoding is part of its noise's key, so every seeded draw changed. Only the four changed files have a new version.
