@@ -84,6 +84,8 @@ _NULL_ODDS = 6.0
 """The prior odds that a task with a path has no signal at all, so that both coefficients are 0."""
 _FOLD_ERROR = 0.11
 """The relative deviation of the path's best scale from the one that its fold models imply."""
+_FOLD_DEVIATION_WEIGHT = 0.75
+"""A fold model deviates more from the path on a subject that the other folds have trained on."""
 _FOLD_VARIANCE_FACTOR = 1.5
 """The folds predict each other, so their errors are correlated."""
 _WEIGHTED_VARIANCE_RATIO = 0.8
@@ -170,7 +172,8 @@ class _Measurement:
         `FOLD_COUNT` if the fold models are independent noise.
         """
         path_variance, deviation_variance = self.values[24:26].tolist()
-        return min(1 + max(deviation_variance, 0) / max(path_variance, _SCALE_RANGE[0]), FOLD_COUNT)
+        ratio = max(deviation_variance, 0) / max(path_variance, _SCALE_RANGE[0])
+        return min(1 + _FOLD_DEVIATION_WEIGHT * ratio, FOLD_COUNT)
 
 
 @dataclass(frozen=True, kw_only=True)
