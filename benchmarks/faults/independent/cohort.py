@@ -48,11 +48,15 @@ def extend_site_data(data_directory: Path, *, seed: int) -> None:
         )
 
 
-def invert_labels(data_directory: Path, task: str, *, subject_modulus: int = 1) -> None:
-    """Invert a binary task's labels of each subject whose ID is a multiple of `subject_modulus`."""
+def invert_labels(data_directory: Path, task: str) -> None:
     path = get_label_path(data_directory, task)
-    labels = pl.col("boolean_value") ^ (pl.col("subject_id") % subject_modulus == 0)
-    replace_table(path, pl.read_parquet(path).with_columns(labels))
+    replace_table(path, pl.read_parquet(path).with_columns(~pl.col("boolean_value")))
+
+
+def lengthen_stays(data_directory: Path) -> None:
+    """Add about one standard deviation to the labels of `_SOURCE_TASK`, if the site has any."""
+    if (path := get_label_path(data_directory, _SOURCE_TASK)).exists():
+        replace_table(path, pl.read_parquet(path).with_columns(_STAY_DAYS + 2))
 
 
 def create_score_requests(data_directory: Path, *, subject_count: int) -> list[dict]:

@@ -6,8 +6,9 @@ from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
-from benchmarks.faults.independent.cohort import invert_labels
+from benchmarks.faults.independent.cohort import invert_labels, lengthen_stays
 from benchmarks.faults.independent.episodes import PROGRESS_TIMEOUT_SECONDS, FaultInjector
 from benchmarks.faults.independent.processes import wait_until
 from benchmarks.faults.independent.records import get_site
@@ -92,18 +93,13 @@ class FeatureInjector(FaultInjector):
         self.observer.wait_until_ready(leader)
         return step
 
-    def select_edited_sites(self) -> list[str]:
-        """Return the sites of `_EDITED_TASK` that have no privacy budget, the largest first."""
-        counts = self.get_label_counts()[_EDITED_TASK]
-        return sorted(counts.keys() - self.deployment.budgets, key=lambda site: (-counts[site], site))
-
-    def invert_site_labels(self, site: str, *, subject_modulus: int = 1) -> None:
-        directory = self.deployment.directory / "sites" / "cohort" / "sites" / site
-        invert_labels(directory, _EDITED_TASK, subject_modulus=subject_modulus)
+    def get_site_data_directory(self, site: str) -> Path:
+        return self.deployment.directory / "sites" / "cohort" / "sites" / site
 
     def withhold_labels(self) -> None:
         """A running site's labels are inverted. It and the leader crash, and then they are corrected."""
-        site = self.select_edited_sites()[2]
+        counts = self.get_label_counts()[_EDITED_TASK]
+        site = sorted(counts.keys() - self.deployment.budgets, key=lambda site: (-counts[site], site))[2]
 
         def is_withheld() -> bool:
             return _EDITED_TASK in self.observer.get_site_status(site).get("excluded_tasks", ())
@@ -111,14 +107,14 @@ class FeatureInjector(FaultInjector):
         with self.record_interval(
             "wrong labels", f"{site} inverts {_EDITED_TASK}", site=site, task=_EDITED_TASK
         ):
-            self.invert_site_labels(site)
+            invert_labels(self.get_site_data_directory(site), _EDITED_TASK)
             wait_until(is_withheld, PROGRESS_TIMEOUT_SECONDS, 1)
             self.supervisor.kill_services(site)
             self.supervisor.start_services(site)
             self.crash_leader()
             self.observer.wait_for_versions(4, PROGRESS_TIMEOUT_SECONDS)
             self.deployment.run_admin_command("status", is_required=False)
-        self.invert_site_labels(site)
+        invert_labels(self.get_site_data_directory(site), _EDITED_TASK)
         with self.record_interval(
             "correction", f"{site} corrects {_EDITED_TASK}", site=site, task=_EDITED_TASK
         ):
@@ -128,17 +124,14 @@ class FeatureInjector(FaultInjector):
             self.observer.wait_for_versions(4, PROGRESS_TIMEOUT_SECONDS)
 
     def revise_labels(self) -> None:
-        """Sites with a tenth of the task's labels revise 5% of them, and no command follows."""
-        counts, sites = self.get_label_counts()[_EDITED_TASK], []
-        for site in self.select_edited_sites():
-            if 10 * sum(map(counts.get, sites)) < sum(counts.values()):
-                sites.append(site)
+        """All sites revise a task while the leader is down. The challenger can be promoted early."""
         self.wait_until_idle()
         self.supervisor.kill_services(self.order_replicas()[0])
-        with self.record_interval("revision", f"{', '.join(sites)} revised labels, and the leader crashed"):
-            for site in sites:
-                self.invert_site_labels(site, subject_modulus=19)
+        with self.record_interval("revision", "the sites revised their stays, and the leader crashed"):
+            for site in self.deployment.regions:
+                lengthen_stays(self.get_site_data_directory(site))
             wait_until(lambda: self.observer.status["cycle"]["reason"] == "shift", _CYCLE_TIMEOUT_SECONDS)
+        self.wait_for_cycle_end(self.observer.status["cycle"]["base_version"])
         self.observer.is_retraining = True
 
     def forget_site(self) -> None:
