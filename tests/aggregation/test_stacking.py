@@ -122,7 +122,8 @@ def test_a_path_gets_its_own_scale_whatever_the_noise_of_its_fold_models(task, n
         labels = draw_labels(task, 0.7 * signal, generator)
         coefficients = fit_coefficients(task, outputs, labels, seed=seed, path=folds.mean(0), fold=folds[0])
         ratios.append(coefficients[1] * (1 + noise_variance / 3) / 0.7)
-    assert 0.72 < np.mean(ratios) < 1.12, ratios
+    expected_ratio = 1.75 / 2 if noise_variance else 1  # The fit counts 0.75 of the folds' deviation.
+    assert 0.85 < np.mean(ratios) / expected_ratio < 1.12, ratios
 
 
 @pytest.mark.parametrize(
