@@ -11,6 +11,7 @@ from mtfed.protocol.learning import CycleReason, TaskSettings
 from tests.admin.commands import run_command
 from tests.cluster.test_challengers import train_until_converged
 from tests.cluster.test_migrations import apply_changes, assert_promises_hold, create_absent_features
+from tests.coordinator.clusters import train_until
 
 CLASSES = ("short", "medium", "long")
 TASKS = {
@@ -52,3 +53,19 @@ async def test_all_types_converge_through_a_migration_and_are_exported(start_clu
     )
     metrics = mtfed.load_model(tmp_path / "model").evaluate(directory)
     assert all(metrics[task].auroc > 0.55 for task in TASKS)
+
+
+async def test_revised_labels_of_a_task_with_several_outputs_start_a_cycle(
+    start_cluster, small_cohort, tmp_path
+):
+    directory = write_labels(small_cohort / "sites" / "site-000", tmp_path / "site")
+    cluster = await start_cluster(minimum_site_count=5, tasks={"stay_class": TASKS["stay_class"]})
+    await cluster.add_sites(dict.fromkeys("abcde", directory))
+    version = (await train_until_converged(cluster)).version
+    for site in cluster.sites.values():
+        await site.kill()
+    path = directory / "labels" / "stay_class" / "0.parquet"
+    pl.read_parquet(path).with_columns(integer_value=2 - pl.col("integer_value")).write_parquet(path)
+    await cluster.start_sites(list(cluster.sites))
+    await train_until(cluster, version + 10)
+    assert (await cluster.admin.get_status()).cycle.reason == CycleReason.SHIFT

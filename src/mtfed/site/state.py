@@ -107,7 +107,10 @@ class PolicyCopy(StateFile, frozen=True, kw_only=True):
 
 
 def encode_file(value: StateFile) -> bytes:
-    fields = decode(encode(replace(value, format_version=max(value.format_version, 2))), dict)
+    """Raise `FormatError` if `value` violates its type, because a reader would take the file for corrupt."""
+    data = encode(replace(value, format_version=max(value.format_version, 2)))
+    decode(data, type(value))
+    fields = decode(data, dict)
     return encode(fields | {"checksum": hash_bytes(encode(fields))})
 
 
