@@ -1,5 +1,7 @@
 """A task that the codes hardly predict ends no worse than a constant."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -310,6 +312,30 @@ def test_a_rare_task_can_get_its_evidence_from_a_u_shaped_risk(tmp_path):
 def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_trains(tmp_path):
     for seed in range(0, 40, 10):
         assert min(score_rare_nonlinear_tasks(tmp_path, seed)) > 0.65
+
+
+def test_tasks_with_few_labels_get_their_evidence_from_a_related_task(tmp_path, monkeypatch):
+    """Each has 360 labels. Its path sees little of a signal that is spread over 60 codes."""
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 60)
+
+    def define_outcome(strength):
+        return lambda values, generator: (
+            generator.random(len(values)) < expit(-1.5 + strength * values.sum(1) / 7.75)
+        )
+
+    strengths = {f"related-{index}": 0.9 for index in range(4)} | {f"null-{index}": 0 for index in range(4)}
+    labels = {task: define_outcome(strength) for task, strength in strengths.items()}
+    labels["common"] = lambda values, generator: values.sum(1) / 9 + 0.5 * generator.normal(size=len(values))
+    datasets = [create_rows(1200, labels, seed=seed) for seed in range(3)]
+    for dataset, task in itertools.product(datasets, strengths):
+        dataset.labels[task][np.arange(1200) % 10 != 0] = np.nan
+    tasks = dict.fromkeys(strengths, BINARY) | {"common": REGRESSION}
+    federation = create_federation(tmp_path, tasks, datasets)
+    finish_cycle(federation)
+    holdout = create_rows(5000, labels, seed=1000)
+    skills = [compute_skill(federation, task, holdout) for task in strengths]
+    assert min(skills[:4]) > 0.02 and np.mean(skills[:4]) > 0.065, skills
+    assert sum(not federation.model.is_constant(f"null-{index}") for index in range(4)) <= 1
 
 
 def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypatch):

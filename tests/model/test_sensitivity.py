@@ -120,4 +120,4 @@ def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_it
         federation.commit_round(
             plan, {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
         )
-    assert len(fields) == 10
+    assert len(fields) == 11

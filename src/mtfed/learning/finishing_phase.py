@@ -19,19 +19,27 @@ from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.linear_algebra import sum_rows
 from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, RESIDUAL_ROW, create_fold_models
 from mtfed.learning.schedule import list_lagging_tasks
-from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, start_finishing
+from mtfed.learning.stacking import (
+    FIELDS,
+    ROUND_COUNT,
+    advance_finishing,
+    compute_output_deviation,
+    start_finishing,
+)
 from mtfed.learning.state import LearnerState
 from mtfed.learning.training_phase import create_frozen_directive, list_site_outputs
 from mtfed.learning.weights import normalize_weights
 from mtfed.protocol.code_selection import count_path_codes
-from mtfed.protocol.finishing import FinishingState
+from mtfed.protocol.finishing import FinishingState, Lender
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.tasks import create_task_type
+from mtfed.tasks import create_task_type, split_tasks
 
 _MAXIMUM_ROUND_COUNT = 2 * ROUND_COUNT
 """The phase waits this long for a task that has missed some of its rounds."""
+_LENDER_EVENT_RATIO = 4
+"""A lender with fewer times a task's events could have memorized correlated labels of the same subjects."""
 
 
 class FinishingPhase:
@@ -141,7 +149,26 @@ def _get_finishing(plan: RoundPlan, output: str) -> FinishingState:
         event_count=directive.estimate_output_events(output),
         has_path=path is not None and path.round_count > DIRECTION_ROUND + 1,
         is_noisy=get_task_name(output) in plan.budget_only_tasks,
+        lender=_select_lender(plan, get_task_name(output)),
     )
+
+
+def _select_lender(plan: RoundPlan, task: str) -> Lender | None:
+    """Return the most related of the tasks that have one output and far more events."""
+    directive = get_directive(plan)
+    state, event_counts = directive.state, directive.event_counts
+    names = [
+        name
+        for name in sorted(state.affinity.get(task, ()))
+        if event_counts.get(name, 0) > _LENDER_EVENT_RATIO * event_counts[task]
+        and state.has_head(name)
+        and name in split_tasks({name: plan.settings.tasks[name]})
+    ]
+    if not names:
+        return None
+    name = max(names, key=lambda name: abs(state.affinity[task][name]))
+    head = state.get_task(name)
+    return Lender(task=name, output_mean=head.output_mean, output_deviation=compute_output_deviation(head))
 
 
 def _finish_head(model: Model, output: str, state: FinishingState, code_count: int) -> tuple[Vector, Vector]:

@@ -22,7 +22,7 @@ from mtfed.learning.linear_algebra import (
     sum_rows,
 )
 from mtfed.learning.linear_path import FOLD_COUNT
-from mtfed.protocol.finishing import FinishingState, Matrix, Triple
+from mtfed.protocol.finishing import FinishingState, Lender, Matrix, Triple
 from mtfed.protocol.learning import TaskState
 from mtfed.tasks import TaskType
 from mtfed.tasks.statistics import Doubles, TaskStatistics
@@ -37,10 +37,12 @@ FIELDS = {
     "finishing_curvature": 9,
     "finishing_mean": 6,
     "fold_variance": 2,
+    "fold_lender": 2,
 }
 """The gradients of the validation subjects, and then of the training subjects. The upper triangles of the
 curvature of all subjects, and then of the training subjects. The six sums of `MEAN_WEIGHTS`. The squares of
-a training subject's standardized path output, and of its fold model's deviation from that."""
+a training subject's standardized path output, and of its fold model's deviation from that. Its fold model's
+gradient and curvature along the standardized output of the `Lender`, with `LENDER_WEIGHTS`."""
 FULL_WEIGHT_NORM = 1.5
 """A row whose two standardized outputs have a larger norm gets a lower weight, whatever its label."""
 INPUT_WEIGHTS = np.array([0.5, 1.0, 1.0])
@@ -51,6 +53,7 @@ MEAN_WEIGHTS = np.array([1.0, 0.4, 0.7, 0.4, 0.2, 0.5])
 """On a subject's error and curvature, its squared error and curvature without the head's memory of it, its
 rows, and its rows if it is a validation subject."""
 MEAN_BOUND = 1.5
+LENDER_WEIGHTS = np.array([1.0, 0.25])
 
 _TRANSIENT_ROUND_COUNT = 2
 """The running means start with the last of these rounds. The earlier ones have provisional units."""
@@ -82,6 +85,8 @@ _RANGE_ODDS = 0.5
 explains much of its training labels does the most harm if it has only memorized them."""
 _NULL_ODDS = 6.0
 """The prior odds that a task with a path has no signal at all, so that both coefficients are 0."""
+_LENDER_PENALTY = 6.0
+"""The part of a lender's squared z-score that is no evidence, because the same labels have selected it."""
 _FOLD_ERROR = 0.11
 """The relative deviation of the path's best scale from the one that its fold models imply."""
 _FOLD_DEVIATION_WEIGHT = 0.75
@@ -100,6 +105,11 @@ _MAXIMUM_VALUE = 1e12
 """These two keep the state finite after faulty sums."""
 
 
+def compute_output_deviation(head: TaskState) -> float:
+    """Return the standard deviation of the head's output, with a floor."""
+    return math.sqrt(head.output_variance + 0.01 * head.label_unit * head.label_unit)
+
+
 def start_finishing(
     cycle_version: int,
     task_type: TaskType,
@@ -109,15 +119,13 @@ def start_finishing(
     event_count: float,
     has_path: bool,
     is_noisy: bool = False,
+    lender: Lender | None = None,
 ) -> FinishingState:
     """Return the state with half of the head's scale, and with units from its training rounds.
 
     `is_noisy` means that all of the task's sites have a privacy budget.
     """
-    mean, deviation = (
-        head.output_mean,
-        math.sqrt(head.output_variance + 0.01 * head.label_unit * head.label_unit),
-    )
+    mean, deviation = head.output_mean, compute_output_deviation(head)
     curvature = task_type.estimate_curvature(max(squared_error, head.label_variance))
     error_scale = math.sqrt(squared_error + curvature * curvature * head.output_variance)
     state = FinishingState(
@@ -130,6 +138,7 @@ def start_finishing(
         error_limit=1.0,
         mean_error_limit=1.0,
         curvature_unit=min(4 * curvature, task_type.maximum_curvature),
+        lender=lender if has_path else None,
     )
     return _set_limits(state, task_type, head, event_count, is_noisy=is_noisy)
 
@@ -158,7 +167,8 @@ class _Measurement:
     """A quadratic model of the loss, in the coordinates of `FinishingState.coefficients`."""
 
     values: Doubles
-    """Two curvature matrices, each followed by its linear term, `fold_variance`, and four `MEAN_WEIGHTS`."""
+    """Two curvature matrices, each followed by its linear term. Then `fold_variance`, `fold_lender`, and the
+    last four `MEAN_WEIGHTS`."""
 
     def get_model(self, index: int, basis: Doubles) -> tuple[Doubles, Doubles]:
         """Return the curvature and the linear term of all or, for `index` 1, of the training subjects."""
@@ -218,6 +228,9 @@ def _measure_round(state: FinishingState, sums: TaskStatistics, noise_ratio: flo
         term = multiply_arrays(matrix, np.array(coefficients)) - multiply_arrays(inverse, gradient)
         parts += [*matrix, term]
     parts.append(sums["fold_variance"] + [noise_ratio * CURVATURE_BOUND, 0])
+    gradient, lender_curvature = (sums["fold_lender"] / LENDER_WEIGHTS).tolist() if state.lender else (0, 0)
+    lender_curvature = max(lender_curvature, noise_ratio * GRADIENT_BOUND / LENDER_WEIGHTS[1])
+    parts.append([lender_curvature * state.curvature_unit, gradient * state.error_limit])
     squared_error_sum = squared_error * state.error_limit * state.error_limit
     return _Measurement(
         np.r_[*parts, squared_error_sum, curvature * state.curvature_unit, count, held_out_fraction]
@@ -384,7 +397,13 @@ def _estimate_scales(
             [(path_estimate, path_variance), (gain * fold_estimate, variances)],
             _PRIOR_SCALES[0] / math.sqrt(loss_unit),
         )
-    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + path.mean / (1 + memorization)
+    # The lender shows a signal in the embedding on all training subjects, even if the path has missed it.
+    lender_estimate, lender_variance = estimate_coefficient(*measurement.values[26:28].tolist())
+    lender_evidence = _WEIGHTED_VARIANCE_RATIO * lender_estimate * lender_estimate / lender_variance
+    lender_evidence = max(float(lender_evidence) - _LENDER_PENALTY, 0)
+    lender_ratio = float(approximate_exponential(np.array(-lender_evidence / 2)))
+    signal_scale = path.mean + (1 - lender_ratio) * abs(lender_estimate)
+    limit = _HARMLESS_SCALE / math.sqrt(loss_unit) + signal_scale / (1 + memorization)
     # A head that understates the path's part also understates its own. More of the path would dilute it.
     trusted_scale = min(max(path.mean / max(factor[2, 1], _SCALE_RANGE[0]), 1), _MAXIMUM_TRUSTED_SCALE)
     trust = trust_odds / (trust_odds + max(memorization, 1))
@@ -396,12 +415,12 @@ def _estimate_scales(
         _PRIOR_SCALES[1] / math.sqrt(loss_unit),
         (1 - trust, trust),
     )
-    signal_probability = 1 / (1 + _NULL_ODDS * path.null_ratio * head.null_ratio)
+    signal_probability = 1 / (1 + _NULL_ODDS * path.null_ratio * head.null_ratio * lender_ratio)
     path_mean, head_mean = signal_probability * path.mean, signal_probability * head.mean
     fold_scale = min(max(fold_estimate, 0), 3 * path_mean)
     if has_path:  # A noisy path can correlate with the head more than with the labels. It is not subtracted.
         path_mean = max(path_mean, head_mean * factor[2, 1] / factor[2, 2])
-    return np.array([path_mean, head_mean]), fold_scale, path.evidence + head.evidence
+    return np.array([path_mean, head_mean]), fold_scale, path.evidence + head.evidence + lender_evidence
 
 
 def _compute_posterior(

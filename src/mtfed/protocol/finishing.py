@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Count, Finite, Fraction, NonNegative, Positive, Struct
+from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, Struct
 
 Triple = tuple[Finite, Finite, Finite]
 Matrix = tuple[Triple, Triple, Triple]
@@ -31,6 +31,14 @@ class PathState(Struct, frozen=True, kw_only=True):
     """Its largest curvature along a step so far, relative to the expected trace of the Hessian."""
 
 
+class Lender(Struct, frozen=True, kw_only=True):
+    """A related task with far more events, whose head has not been fitted to the finishing task's labels."""
+
+    task: Name
+    output_mean: Finite
+    output_deviation: Positive
+
+
 class FinishingState(Struct, frozen=True, kw_only=True):
     """See `mtfed.learning.stacking`. A `Triple` has an entry for 1, the path's output and the head's."""
 
@@ -50,6 +58,7 @@ class FinishingState(Struct, frozen=True, kw_only=True):
     mean_error_limit: Positive
     """The largest summed error that counts for the scales, and for the bias."""
     curvature_unit: Positive
+    lender: Lender | None = None
     kept_error_fraction: Fraction = 0.0
     """The bias keeps this part of the unfinished head's mean error, which may be that of absent sites."""
     weight_sum: NonNegative = 0.0

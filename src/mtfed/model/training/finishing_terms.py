@@ -12,6 +12,7 @@ from mtfed.learning.stacking import (
     FULL_WEIGHT_NORM,
     GRADIENT_BOUND,
     INPUT_WEIGHTS,
+    LENDER_WEIGHTS,
     MEAN_BOUND,
     MEAN_WEIGHTS,
 )
@@ -25,6 +26,7 @@ BOUNDS = {
     "finishing_curvature": CURVATURE_BOUND,
     "finishing_mean": MEAN_BOUND,
     "fold_variance": CURVATURE_BOUND,
+    "fold_lender": GRADIENT_BOUND,
 }
 
 
@@ -36,6 +38,8 @@ class ScoredRows:
     path_outputs: Tensor
     fold_outputs: Tensor
     """Those of the path's fold model that omits the row's subject."""
+    lender_outputs: Tensor | None = None
+    """Those of the head of `FinishingState.lender`."""
     targets: Tensor
     weights: Tensor
     """Over the federation, a subject's weights add up to 1 on average."""
@@ -89,12 +93,18 @@ def compute_finishing_terms(state: FinishingState, loss: TaskLoss, rows: ScoredR
         for outputs in (rows.path_outputs, rows.fold_outputs)
     )
     squares = fold_curvatures * torch.stack([path, fold - path], dim=1).square()
+    lender = torch.zeros_like(fold_errors)
+    if state.lender and rows.lender_outputs is not None:
+        lender = (rows.lender_outputs[:, None] - state.lender.output_mean) / state.lender.output_deviation
+        lender = lender.clamp(-FULL_WEIGHT_NORM, FULL_WEIGHT_NORM)
+    lender_terms = lender * torch.cat([fold_errors / state.error_limit, fold_curvatures * lender], dim=1)
     terms = [
         weights * sum_subjects(gradients * is_held_out),
         weights * sum_subjects(fold_gradients * (not is_held_out)),
         products,
         torch.cat([errors, others], dim=1),
         sum_subjects(squares * (not is_held_out)),
+        sum_subjects(lender_terms * torch.tensor(LENDER_WEIGHTS) * (not is_held_out)),
     ]
     return {field: values.numpy() for field, values in zip(BOUNDS, terms, strict=True)}
 

@@ -113,7 +113,7 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
                 terms=values,
                 subject_ids=np.arange(len(values)),
                 bound=bound,
-                spends_budget=field not in {"fold_gradient", "fold_variance"},
+                spends_budget=not field.startswith("fold_"),
                 group="finishing",
                 expansion_factor=factor,
             )
@@ -201,7 +201,8 @@ def _score_rows(
 ) -> dict[str, ScoredRows]:
     encoder, base, states = context.encoder, context.inputs.base, context.directive.finishing_states
     names = [name for name in states if name in context.statistics]
-    heads = torch.from_numpy(stack_heads(encoder.layout, base, names))
+    lenders = [lender.task if (lender := states[name].lender) else name for name in names]
+    heads = split_head(torch.from_numpy(stack_heads(encoder.layout, base, names + lenders)))
     models = {
         index: torch.from_numpy(create_fold_models(base.linear_paths[name])).float()
         for index, name in enumerate(names)
@@ -209,13 +210,14 @@ def _score_rows(
     }
 
     def score_batch(batch: Batch) -> Tensor:
-        """Each task has the head's output, and then those of the folds."""
-        outputs = torch.zeros(len(batch), len(names), 1 + FOLD_COUNT)
-        outputs[..., 0] = encoder.embed(batch).cpu() @ split_head(heads).weights.T + split_head(heads).bias
+        """Each task has the outputs of its head and its lender's, and then those of the folds."""
+        outputs = torch.zeros(len(batch), len(names), 2 + FOLD_COUNT)
+        head_outputs = encoder.embed(batch).cpu() @ heads.weights.T + heads.bias
+        outputs[..., :2] = head_outputs.view(len(batch), 2, len(names)).mT
         if models:
             inputs = filter_features(encoder, batch)
             for index, model in models.items():
-                outputs[:, index, 1:] = (
+                outputs[:, index, 2:] = (
                     inputs.multiply_weights(model[:, WEIGHT_INDEXES]) + model[:, BIAS_INDEX]
                 )
                 residual = torch.tensor(base.linear_paths[names[index]][RESIDUAL_ROW, None])
@@ -223,10 +225,10 @@ def _score_rows(
         return outputs.flatten(1)
 
     outputs = map_subject_rows(
-        score_batch, context, dataset, rows, base.encoder, len(names) * (1 + FOLD_COUNT)
+        score_batch, context, dataset, rows, base.encoder, len(names) * (2 + FOLD_COUNT)
     )
-    outputs = outputs.double().view(len(outputs), len(names), 1 + FOLD_COUNT)
-    head_outputs, fold_outputs = outputs[..., 0], outputs[..., 1:]
+    outputs = outputs.double().view(len(outputs), len(names), 2 + FOLD_COUNT)
+    head_outputs, lender_outputs, fold_outputs = outputs[..., 0], outputs[..., 1], outputs[..., 2:]
     folds, scored = _assign_folds(context, dataset, rows), {}
     for index, name in enumerate(names):
         is_drawn, targets, weights = _select_task(context, rows, name)
@@ -234,6 +236,7 @@ def _score_rows(
             head_outputs=head_outputs[is_drawn, index],
             path_outputs=fold_outputs[is_drawn, index].mean(1),
             fold_outputs=fold_outputs[is_drawn, index, folds[is_drawn]],
+            lender_outputs=lender_outputs[is_drawn, index],
             targets=targets.double(),
             weights=weights.double(),
             subject_indexes=torch.from_numpy(rows.subject_indexes)[is_drawn],
