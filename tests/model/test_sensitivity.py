@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.learning import residual_path
+from mtfed.learning import finishing_phase, residual_path
 from mtfed.learning.directive import get_directive
 from mtfed.model.training.trainer import SUM_FUNCTIONS
 from mtfed.protocol.learning import TaskState
@@ -92,6 +92,7 @@ def test_a_long_stay_with_extreme_values_moves_each_sum_of_a_cycle_by_at_most_it
 ):
     """It covers the linear path's sums and the finishing sums, of a training and of a validation subject."""
     monkeypatch.setattr(residual_path, "_MINIMUM_EVENT_COUNT", 0)
+    monkeypatch.setattr(finishing_phase, "_LENDER_EVENT_RATIO", 1)
     labels = {"death": linear_sites.define_outcome(-1, 0), "days": linear_sites.define_value(1)}
     tasks = {"death": linear_sites.BINARY, "days": linear_sites.REGRESSION}
     datasets = [linear_sites.create_rows(150, labels, seed=seed, rows_per_subject=3) for seed in range(2)]
