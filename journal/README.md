@@ -36,6 +36,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [several-outputs](several-outputs.md) | Multiclass, ordinal and time-to-event tasks |
 | | [workload](workload.md) | Local steps that follow the data and the time |
 | | [finishing-rounds](finishing-rounds.md) | Finishing rounds and the linear path |
+| | [finishing-in-small-federations](finishing-in-small-federations.md) | Bad heads in small federations, and evidence from a related task |
 | | [contradicting-labels](contradicting-labels.md) | One site's inverted labels ruined a task for every site |
 | | [encoder-search](encoder-search.md) | Which features and encoder reach gradient boosting |
 | | [series-curves](series-curves.md) | Fixed curves of each series, rates that follow the weights, and a U shape in the linear path |

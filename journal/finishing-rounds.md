@@ -66,4 +66,4 @@ after round 3, 6 or 9, the ratio ended at 1.48, .59 and .79, against .98, .97 an
 ## A second set of 100 configurations
 
 Seeds 2000 to 2099 at commit e508e05 have 243 heads, and miss the acceptance rule. Three are over .01 below a constant (2008, 2019, 2093), five over .03 below pooled linear (2002, 2036, 2067, 2074, 2093), and seven miscalibrated
-(2019, twice 2036, 2080, 2093, 2095, 2098). None was diagnosed. Commit 19083266 ran on 34 of them, which include most of those: its 83 heads have the same mean skill, and one below a constant in place of three. Its head of 2093 was a constant.
+(2019, twice 2036, 2080, 2093, 2095, 2098). [Another entry](finishing-in-small-federations.md) has their causes. Commit 19083266 ran on 34 of them, which include most of those: its 83 heads have the same mean skill, and one below a constant in place of three. Its head of 2093 was a constant.
