@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from mtfed.learning.optimizer import EncoderStep, HashedGain, NesterovMomentum, WeightDecay
+from mtfed.learning.optimizer import EncoderStep, HashedGain, InputGain, NesterovMomentum, WeightDecay
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from tests.codec.samples import create_layout
 
@@ -14,6 +15,7 @@ def create_step(layout, delta, *, parent_value=1.0, hashed_names=()):
             for tensor in layout.tensors
             if tensor.name not in hashed_names
         },
+        hashed_parents={name: np.full(4, parent_value, np.float32) for name in hashed_names},
         step_scales=[1.0] * len(layout.tensors),
         delta=np.full(layout.parameter_count, delta, np.float32),
         parent_factors=[1.0] * len(layout.tensors),
@@ -63,3 +65,25 @@ def test_the_hashed_gain_applies_only_to_hashed_matrices():
     step = create_step(create_layout(1, 1, 1), 1, hashed_names=["tensor0"])
     HashedGain(2).transform_step(step, {})
     assert step.delta.tolist() == [2, 1, 1]
+
+
+def create_block_step(delta, hashed_names=("gated_expansion", "gated_projection")):
+    layout = create_layout(1)
+    names = "input_weight", "gated_expansion", "gated_projection"
+    layout = replace(layout, tensors=tuple(replace(layout.tensors[0], name=name) for name in names))
+    return create_step(layout, delta, hashed_names=hashed_names)
+
+
+@pytest.mark.parametrize(("factor", "delta", "expected"), [(1, 1, 0.75), (0.5, 1, 0.875), (1, 0, 1)])
+def test_a_hashed_projection_decays_by_its_factor_while_it_trains(factor, delta, expected):
+    step = create_block_step(delta)
+    WeightDecay(0.25, projection_factor=factor).transform_step(step, {})
+    assert step.parent_factors[1:] == [1, expected]
+
+
+def test_the_input_gain_scales_the_step_and_the_decay_only_before_a_hashed_block():
+    for step, expected in (create_block_step(1), 0.5), (create_block_step(1, hashed_names=()), 1):
+        step.parent_factors = [0.75] * 3
+        InputGain(0.5).transform_step(step, {})
+        assert step.delta.tolist() == [expected, 1, 1]
+        assert step.parent_factors == [1 - 0.25 * expected, 0.75, 0.75]

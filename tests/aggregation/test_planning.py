@@ -16,7 +16,7 @@ from mtfed.protocol.rounds import PLAN_VERSION, Assignment, OutdatedPlanError, R
 from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.updates.assignments import create_assignment
 from tests.aggregation.directives import replace_directive
-from tests.aggregation.federation import RARE_SITE_IDS, SITE_IDS, TASKS, Federation
+from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, TASKS, Federation
 
 LABEL_COUNTS = strategies.dictionaries(
     strategies.sampled_from(SITE_IDS),
@@ -87,6 +87,16 @@ def test_task_weights_follow_the_exponent():
     label_counts = {f"site-{index}": {"common": 2250, "rare": 250} for index in range(400)}
     plan = Federation(Settings(tasks=TASKS, aggregation=aggregation), label_counts).plan_round()
     assert plan.task_weights == pytest.approx({"common": 0.75, "rare": 0.25}, abs=1e-3)
+
+
+@pytest.mark.parametrize(("site_count", "exponent"), [(8, 0.5), (400, 0.35)])
+def test_ample_events_lower_the_wide_encoders_exponent(site_count, exponent):
+    settings = Settings(tasks=TASKS, aggregation=AggregationSettings(task_weight_exponent=0.5))
+    label_counts = {f"site-{index}": {"common": 2250, "rare": 250} for index in range(site_count)}
+    plan = Federation(settings, label_counts, definition=replace(DEFINITION, encoder="40m")).plan_round()
+    common_divisor, rare_divisor = (1 + (50 / (site_count * events)) ** 2 for events in (225, 25))
+    ratio = plan.task_weights["common"] / plan.task_weights["rare"]
+    assert ratio == pytest.approx(9**exponent * rare_divisor / common_divisor)
 
 
 def test_a_task_with_few_positives_has_less_weight_than_one_with_as_many_labels():

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.admin import invariants
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.schedule import compute_projection_decay
 from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
 from mtfed.learning.triggers import get_retry_version
@@ -18,7 +19,7 @@ from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from mtfed.updates.assignments import create_assignment
-from tests.aggregation.directives import convert_to_release_state
+from tests.aggregation.directives import convert_to_release_state, replace_directive
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 MAXIMUM_CYCLE_LENGTH = 80
@@ -550,3 +551,23 @@ def test_random_outages_and_commands_keep_the_audits_invariants_and_end_converge
         outcomes.add(state.cycle.outcome)
     assert "promoted" in outcomes and state.forgotten_count == federation.forgetting_count
     assert all(head.is_converged for head in manifest.heads.values())
+
+
+def test_the_input_rate_is_at_most_half_from_the_sixth_round():
+    federation, directives = Federation(), []
+    while (directive := get_directive(federation.plan_round())).rate > 0.3:
+        directives.append(directive)
+        federation.commit_round()
+    assert directives[5].rate > 0.6
+    assert [item.input_gain for item in directives[:5]] == [1] * 5
+    for item in directives[5:]:
+        assert item.input_gain * item.rate == pytest.approx(min(item.rate, 0.5))
+
+
+@pytest.mark.parametrize(
+    ("hashed_gain", "step_factor", "expected"), [(0.6, 1, 0), (1.5, 1, 0.5), (2.2, 1, 1), (2.2, 4, 0)]
+)
+def test_a_hashed_projection_decays_only_after_long_steps(hashed_gain, step_factor, expected):
+    plan = Federation().plan_round()
+    state = replace(get_state(plan), step_factor=step_factor)
+    assert compute_projection_decay(replace_directive(plan, hashed_gain=hashed_gain, state=state)) == expected

@@ -33,6 +33,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     """The fraction of each of the encoder's matrices that the round removes."""
     hashed_gain: Positive = 1.0
     """The factor on the step of each hashed matrix."""
+    input_gain: Fraction = 1.0
+    """The factor on the step and the decay of an input layer that a hashed block follows."""
     whitening_damping: NonNegative = 1.0
 
     @property

@@ -17,12 +17,13 @@ from mtfed.codec.kernels import sum_squares
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.optimizer_state import parse_state, serialize_state
-from mtfed.learning.schedule import compute_step_gain
+from mtfed.learning.schedule import compute_projection_decay, compute_step_gain
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.whitening import whiten_step
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout, Subspace
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.masking import INPUT_TENSOR
 from mtfed.protocol.rounds import RoundPlan
 
 _FIRST_RADIUS = 0.08
@@ -37,6 +38,7 @@ _MINIMUM_WHITENED_FRACTION = 0.01
 """A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
 """The norm that the decay removes from a matrix is at most this multiple of its step's norm."""
+_PROJECTION_TENSOR = "gated_projection"
 
 
 @dataclass(kw_only=True)
@@ -72,7 +74,8 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
             fraction=get_directive(plan).rate * get_directive(plan).rate,
             damping=get_directive(plan).whitening_damping,
         ),
-        WeightDecay(get_directive(plan).weight_decay),
+        WeightDecay(get_directive(plan).weight_decay, projection_factor=compute_projection_decay(plan)),
+        InputGain(get_directive(plan).input_gain),
     ]
 
 
@@ -205,7 +208,7 @@ class NesterovMomentum(Transform):
 
 @dataclass(frozen=True)
 class HashedGain(Transform):
-    """Multiplies the step of each hashed matrix by `gain`. It takes the place of momentum and decay."""
+    """Multiplies the step of each hashed matrix by `gain`. It takes the place of momentum."""
 
     gain: float
 
@@ -239,15 +242,33 @@ class Whitening(Transform):
 class WeightDecay(Transform):
     """Removes `fraction` of each matrix, but at most `_DECAY_TO_STEP_RATIO` times the norm of its step.
 
-    That limit keeps the decay from erasing a matrix that trains slowly or not at all. A hashed matrix has no
-    decay, because one round's subspace could not restore what it removes.
+    That limit keeps the decay from erasing a matrix that trains slowly or not at all. Of the hashed matrices
+    only the built-in block's projection decays, by `projection_factor` times `fraction`. That removes the
+    noise of earlier subspaces from the block's output.
     """
 
     fraction: float
+    projection_factor: float = 0.0
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
-            parent = step.parents.get(tensor.name)
+            parent, fraction = step.parents.get(tensor.name), self.fraction
+            if parent is None and tensor.name == _PROJECTION_TENSOR:
+                parent = step.hashed_parents[tensor.name]
+                fraction *= self.projection_factor
             if tensor.is_quantized and parent is not None and (parent_energy := sum_squares(parent)):
                 relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
-                step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)
+                step.parent_factors[index] *= 1 - min(fraction, _DECAY_TO_STEP_RATIO * relative_step)
+
+
+@dataclass(frozen=True)
+class InputGain(Transform):
+    """Multiplies the step and the decay of the input layer by `gain`, if a hashed block follows it."""
+
+    gain: float
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
+            if tensor.name == INPUT_TENSOR and _PROJECTION_TENSOR in step.hashed_parents:
+                step.delta[indexes] *= np.float32(self.gain)
+                step.parent_factors[index] = 1 - self.gain * (1 - step.parent_factors[index])

@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from mtfed.learning.directive import get_directive
-from mtfed.learning.state import Cycle
+from mtfed.learning.state import Cycle, LearnerState
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import create_task_type
@@ -49,6 +49,9 @@ _MAXIMUM_NOISE_FACTOR = 10
 _HASHED_GAIN_EVENT_COUNT = 28_000
 _HASHED_GAIN_RANGE = (0.6, 1.8)
 """See journal/additive-code.md."""
+_FULL_INPUT_ROUND_COUNT = 5
+_MAXIMUM_INPUT_RATE = 0.5
+"""See `compute_input_gain`."""
 _MAXIMUM_HEAD_LAG = 0.1
 """A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 
@@ -163,6 +166,28 @@ def compute_step_gain(plan: RoundPlan) -> float:
         return 1.0
     event_count = math.fsum(get_directive(plan).event_counts.values())
     return min(max(event_count / _FULL_STEP_EVENT_COUNT, _MINIMUM_STEP_GAIN), 1.0)
+
+
+def compute_projection_decay(plan: RoundPlan) -> float:
+    """Return the factor on a hashed projection's weight decay. It is bit-exact on any CPU.
+
+    It starts at a `hashed_gain` of 1, because shorter steps add little noise, and could not restore what the
+    decay removes. Sites that take more steps are far from overfitting. See journal/hashed-decay.md.
+    """
+    directive = get_directive(plan)
+    return 0.0 if directive.state.step_factor > 1 else min(max(directive.hashed_gain - 1, 0.0), 1.0)
+
+
+def compute_input_gain(state: LearnerState, base_version: int, rate: float) -> float:
+    """Return the factor that limits a wide encoder's input rate after a cycle's first rounds.
+
+    Its steps are then mostly noise, which delays the regressions until the rate falls. Sites that take more
+    steps have too much data for that. See journal/hashed-decay.md.
+    """
+    assert state.cycle is not None
+    if base_version - state.cycle.base_version < _FULL_INPUT_ROUND_COUNT or state.step_factor > 1:
+        return 1.0
+    return _MAXIMUM_INPUT_RATE / max(rate, _MAXIMUM_INPUT_RATE)
 
 
 def compute_hashed_gain(event_count: float) -> float:

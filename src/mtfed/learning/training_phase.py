@@ -21,6 +21,7 @@ from mtfed.learning.path_rounds import advance_paths, plan_paths
 from mtfed.learning.schedule import (
     compute_annealed_peak,
     compute_hashed_gain,
+    compute_input_gain,
     compute_noise_factor,
     compute_rate,
     compute_weight_decay,
@@ -32,6 +33,7 @@ from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import (
     MAXIMUM_LABEL_COUNT,
+    compute_exponent_factor,
     compute_noise_variances,
     compute_row_gain,
     compute_task_weights,
@@ -84,6 +86,10 @@ class TrainingPhase:
                 peak_rate=cycle.peak_rate if can_relearn_features else 1,
             ),
             hashed_gain=compute_hashed_gain(event_count),
+            # Under privacy budgets only the input layer trains, and in few rounds.
+            input_gain=compute_input_gain(directive.state, base.version, rate)
+            if context.exact_tasks
+            else 1.0,
             whitening_damping=compute_whitening_damping(event_count),
         )
 
@@ -183,6 +189,8 @@ def create_frozen_directive(state: LearnerState, context: PlanningContext) -> Di
         task: total * compute_row_gain(state.get_task(task).row_ratio) for task, total in totals.items()
     }
     exponent = context.settings.aggregation.task_weight_exponent
+    if context.definition.encoder == "40m":
+        exponent *= compute_exponent_factor(math.fsum(event_counts.values()), code_count)
     task_weights = compute_task_weights(effective_counts, event_counts, exponent, code_count=code_count)
     return Directive(state=state, task_weights=task_weights, event_counts=event_counts, rate=0.0)
 

@@ -18,6 +18,8 @@ HALF_WEIGHT_EVENT_COUNT = 50
 EVENTS_PER_CODE = 0.7
 """With many codes it needs this many events for each, because rare codes single out its positives."""
 
+_AMPLE_EVENTS_PER_CODE = 500
+_MINIMUM_EXPONENT_FACTOR = 0.7
 _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
 """At the full rate, a task's noise in the encoder's sum is that of this many events, and at most this
@@ -86,6 +88,16 @@ def estimate_event_counts(
 def compute_row_gain(row_ratio: float) -> float:
     """Return how many single labels a subject is worth who has `row_ratio` correlated rows, such as hours."""
     return math.cbrt(max(row_ratio, 1))
+
+
+def compute_exponent_factor(event_count: float, code_count: int) -> float:
+    """Return the factor on `task_weight_exponent` of the wide encoder, for `event_count` events in all tasks.
+
+    Its hashed block has no momentum, so with ample events for each code, a small task lacks steps and not
+    data. See journal/hashed-decay.md.
+    """
+    ample_count = _AMPLE_EVENTS_PER_CODE * code_count
+    return max(math.sqrt(ample_count / max(event_count, ample_count)), _MINIMUM_EXPONENT_FACTOR)
 
 
 def compute_task_weights(
