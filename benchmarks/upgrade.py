@@ -80,7 +80,8 @@ class Release:
         self.run_command(f"export --version {version} --output-directory export-{version}")
         tasks = json.loads(self.run_command(f"evaluate export-{version} cohort/test --json"))["tasks"]
         scores = [task["auroc"] for task in tasks.values() if task.get("auroc")]
-        print(f"Version {version}, {description}: mean AUROC {fmean(scores):.4f} of {len(scores)} tasks")
+        listed = " ".join(f"{score:.3f}" for score in scores)
+        print(f"Version {version}, {description}: mean AUROC {fmean(scores):.4f} of {listed}")
 
 
 def upgrade_federation(
