@@ -14,7 +14,9 @@ from mtfed.learning.schedule import compute_projection_decay
 from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
 from mtfed.learning.triggers import get_retry_version
+from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.model.training.validation import add_validation_terms
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
@@ -101,6 +103,31 @@ def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subject
 
     small, large = list_variances(10**4), list_variances(10**5)
     assert small == sorted(small) and 0 < 9 * small[0] < small[-1] == pytest.approx(10 * large[-1])
+
+
+@pytest.mark.parametrize(
+    ("encoder", "code_count", "event_count", "expected_factor"),
+    [
+        ("small", 40, 200, 1),
+        ("small", 232, 200, 5.77),
+        ("small", 232, 6000, 1.01),
+        ("small", 5000, 200, 8.81),  # 288 codes are primary.
+        ("40m", 232, 200, 1),
+    ],
+)
+def test_many_codes_raise_the_encoders_noise_for_a_task_with_few_events(
+    encoder, code_count, event_count, expected_factor
+):
+    def get_variance(definition):
+        label_count = round(event_count / DEFAULT_SQUARED_ERROR / 2)
+        label_counts = {site_id: {"common": label_count} for site_id in "ab"}
+        plan = Federation(definition=definition, label_counts=label_counts).plan_round()
+        return create_assignment(plan, "a", seconds_remaining=0).directive.encoder_noise_variances["common"]
+
+    features = [FeatureSpec(code=f"value-{index}", mean=0, std=1) for index in range(min(code_count, 64))]
+    features += [FeatureSpec(code=f"code-{index}") for index in range(len(features), code_count)]
+    variance = get_variance(replace(DEFINITION, encoder=encoder, features=tuple(features)))
+    assert variance / get_variance(DEFINITION) == pytest.approx(expected_factor, abs=0.01)
 
 
 @pytest.mark.parametrize(("absent_count", "is_stale"), [(2, False), (3, True)])

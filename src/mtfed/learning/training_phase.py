@@ -76,7 +76,7 @@ class TrainingPhase:
             _request_label_scales(directive, context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
-                context.capped_totals, directive.event_counts, state, noise_strength
+                context.capped_totals, directive.event_counts, state, noise_strength, context.definition
             ),
             rate=rate,
             weight_decay=compute_weight_decay(

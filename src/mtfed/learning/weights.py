@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterable, Mapping
 from statistics import median_low
 
 from mtfed.learning.state import LearnerState
+from mtfed.protocol.code_selection import count_primary_codes
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.tasks import create_task_type
@@ -24,6 +26,8 @@ _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
 """At the full rate, a task's noise in the encoder's sum is that of this many events, and at most this
 multiple of its own."""
+_NOISE_CODE_OFFSET, _CODES_PER_NOISE_FACTOR = 40, 16
+"""The rarest task's `_compute_code_factor` is 1 up to 40 primary codes, and rises by 1 for each 16 more."""
 _MAXIMUM_WEIGHT_RATIO = 10
 """Of one site to the other sites together. It is half of the ratio at which `has_dominant_site` withholds a
 sum, which leaves room for absences."""
@@ -107,7 +111,7 @@ def compute_task_weights(
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
-    half_weight_count = max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
+    half_weight_count = _compute_half_weight_count(code_count)
     return normalize_weights(
         {
             task: math.pow(label_counts[task], exponent) / (1 + (half_weight_count / event_count) ** 2)
@@ -116,8 +120,16 @@ def compute_task_weights(
     )
 
 
+def _compute_half_weight_count(code_count: int) -> float:
+    return max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
+
+
 def compute_noise_variances(
-    label_counts: Mapping[str, int], event_counts: Mapping[str, float], state: LearnerState, strength: float
+    label_counts: Mapping[str, int],
+    event_counts: Mapping[str, float],
+    state: LearnerState,
+    strength: float,
+    definition: Definition,
 ) -> dict[str, float]:
     """Return `TrainingDirective.encoder_noise_variances`. See journal/white-noise.md.
 
@@ -125,10 +137,25 @@ def compute_noise_variances(
     """
     return {
         task: strength
+        * _compute_code_factor(definition, event_count)
         * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_count)
         / (label_counts[task] * compute_row_gain(state.get_task(task).row_ratio) ** 2)
         for task, event_count in event_counts.items()
     }
+
+
+def _compute_code_factor(definition: Definition, event_count: float) -> float:
+    """Return the factor on the noise's variance for many codes. See journal/noise-for-many-codes.md.
+
+    The noise is spread over all inputs, and an observer gains from each. The addition falls as the task's
+    weight rises, because its other events then hide a subject. Only "small" has it: no other encoder's
+    exposure has been measured, and more noise delays the convergence of "40m".
+    """
+    if definition.encoder != "small":
+        return 1.0
+    code_count = count_primary_codes(definition.features)
+    addition = max(code_count - _NOISE_CODE_OFFSET, 0) / _CODES_PER_NOISE_FACTOR
+    return 1 + addition / (1 + (event_count / _compute_half_weight_count(code_count)) ** 2)
 
 
 def compute_task_shares(

@@ -36,6 +36,10 @@ def count_path_codes(features: Sequence[FeatureSpec]) -> int:
     return len(list_path_features(features))
 
 
+def count_primary_codes(features: Sequence[FeatureSpec]) -> int:
+    return len(_select_first_codes(features, PRIMARY_LIMITS))
+
+
 def _select_first_codes(features: Sequence[FeatureSpec], limits: CodeLimits) -> set[int]:
     with_value = (index for index, feature in enumerate(features) if feature.mean is not None)
     without_value = (index for index, feature in enumerate(features) if feature.mean is None)
