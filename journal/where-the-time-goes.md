@@ -168,3 +168,18 @@ The questions for separate machines, each of which needs a core for every site:
 2. What is the time to target of 240 sites on six new cohorts, and that of 0.4.3 on the same machines, in alternation?
 3. Do 1,000 real sites reach the target, and how much longer is their round?
 4. What is the sync time of 2,000 and 5,000 emulated sites, now that envelopes are relayed at once?
+5. Did the finishing rounds' test against a lender keep the 10 million stays' rare task, which they erased in the run for question 1?
+
+### Emulated sites
+
+Three runs of each size at 222eec16, in turn, on 13 machines of family 25 with AVX-512. Later commits did not change the coordinator. The ranges are of rounds 2 to 5 of all three.
+
+| Seconds after the training | 2,000 sites | Limit | 5,000 sites | Limit |
+|---|---|---|---|---|
+| Receipt: half / last | 2.5-3.0 / 3.5-4.2 | 2.0 | 5.9-7.4 / 8.4-14.9 | 5.3 |
+| Seal to commit | 1.0-2.4 | 0.3 | 1.1-6.0 | 0.3 |
+| Version stored: half / last | 5.9-7.1 / 6.4-8.7 | 3.2 | 14.0-17.7 / 16.5-22.6 | 6.7 |
+| **p99 sync time** of each run, with round 6 | **7.6, 7.9, 8.1** | 3.2 | **24.4, 17.7, 16.3** | 6.7 |
+
+The earlier relay of the envelopes gained nothing measurable: the one run before it had 7.5 and 18.4 s. At 5,000 sites, a round with a late seal commits 1 s later, and one with an early seal up to 6 s later.
+So the key holders' envelopes, which share the replicas' links with the uploads, end at about the same time either way. On one idle 32-core machine, an earlier commit had 16.1 to 19.2 s, and at most 3.7 GB with shared pages counted once.
