@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from benchmarks.acceptance.report import format_report, read_results
+from benchmarks.acceptance.report import POOLED, format_report, read_results
 from benchmarks.acceptance.runs import run_case
 from mtfed.runtime.concurrency import count_usable_cpus
 
@@ -34,8 +34,11 @@ def run_cases(
 
 
 @app.command("report")
-def report_results(results_directory: Path, label: str = "current", baseline: str = "0.4.3") -> None:
-    """Print the acceptance rule's counts for the cases of `label`, and the heads that break it."""
+def report_results(results_directory: Path, label: str = "current", baseline: str = POOLED) -> None:
+    """Print the acceptance rule's counts for the cases of `label`, and the heads that break it.
+
+    `baseline` can be another label, such as that of an earlier release.
+    """
     print(format_report(read_results(results_directory), label=label, baseline=baseline))
 
 

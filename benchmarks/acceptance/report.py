@@ -64,7 +64,8 @@ def _format_random(heads: Results, label: str, baseline: str) -> Iterator[str]:
     yield ""
     for (key, head), row in zip(heads.items(), faults[label], strict=True):
         if any(row.values()):
-            skills = ", ".join(f"{name} {head[name]['skill']:.3f}" for name in (label, baseline, POOLED))
+            names = dict.fromkeys((label, baseline, POOLED))
+            skills = ", ".join(f"{name} {head[name]['skill']:.3f}" for name in names)
             yield f"- {' '.join(key)}: {skills}, calibration loss {head[label]['calibration_loss']:.3f}"
 
 
