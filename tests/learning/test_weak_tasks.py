@@ -308,7 +308,7 @@ def test_a_rare_task_can_get_its_evidence_from_a_u_shaped_risk(tmp_path):
     assert max(score_rare_nonlinear_tasks(tmp_path)) > 0.65
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the path misses 4 of 10 such signals")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="1 in 60 such heads lacks evidence")
 def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_trains(tmp_path):
     for seed in range(0, 40, 10):
         assert min(score_rare_nonlinear_tasks(tmp_path, seed)) > 0.65
