@@ -22,6 +22,8 @@ EXPECTED_RESULTS = {
     ("40m", 2): ("296f594440233775", [1.46691, -0.29544, 0.85841]),
     ("small", 3): ("5fb5df88b9a7e2d3", [3.50399, -1.39689, 1.67568]),
     ("40m", 3): ("a0cccaf3feda88fb", [-4.0737, 6.49787, -2.48811]),
+    ("small", 5): ("e3f5af0c117a8823", [-0.1626, 2.38459, 1.29286]),
+    ("40m", 5): ("39e5d37277a16508", [1.82056, 1.14134, 0.86777]),
 }
 """By encoder and definition version, the hash of the layout and the outputs, as a release computed them."""
 
