@@ -16,7 +16,7 @@ from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.state import SiteState
 from tests.admin.federation import write_federation
 from tests.formats.sample import run_in_background, train_sites
-from tests.formats.test_upgrade import ReleasedBuild
+from tests.formats.test_upgrade import ReleasedBuild, wait_for_released_build
 from tests.site.federation import wait_until, write_dataset
 from tests.support.commands import invoke_successfully
 
@@ -32,6 +32,7 @@ async def predict_version(admin, version, directory):
     ]
 
 
+@pytest.mark.timeout(1800)
 async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp_path):
     released, admin_directory = ReleasedBuild(tmp_path), tmp_path / "cluster" / "admin"
     write_dataset(tmp_path / "data")
@@ -42,7 +43,7 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
             "init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}"
         )
         with released.run_service("coordinator", "run", "cluster/replica-1"):
-            await wait_until(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
+            await wait_for_released_build(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
             for site_id in ("alpha", "beta"):
                 await released.run_command("admin", "invite", site_id)
                 await released.enroll_site(site_id)
@@ -50,7 +51,7 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
                 released.run_service("site", "run", "--state-directory", "alpha"),
                 released.run_service("site", "run", "--state-directory", "beta"),
             ):
-                await wait_until(
+                await wait_for_released_build(
                     lambda: list(SiteState(tmp_path / "beta").model_directory.glob("snapshot/2-*"))
                 )
 

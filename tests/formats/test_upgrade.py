@@ -34,6 +34,13 @@ RELEASED_COMMIT = "63de519"
 RELEASE_0_3_1_COMMIT = "974f262"
 RELEASE_0_4_3_COMMIT = "5e7e6b94"
 
+pytestmark = pytest.mark.timeout(1800)
+
+
+async def wait_for_released_build(condition):
+    """A released build first compiles all of its kernels, which takes minutes on a busy machine."""
+    await wait_until(condition, timeout_seconds=900)
+
 
 class ReleasedBuild:
     def __init__(self, directory, commit=RELEASED_COMMIT):
@@ -81,15 +88,17 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
     await released.run_command("init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}")
     with released.run_service("coordinator", "run", "cluster/replica-1"):
         for site_id in ("alpha", "beta"):
-            await wait_until((tmp_path / "cluster/replica-1/data/metadata/metadata.sqlite").exists)
+            await wait_for_released_build(
+                (tmp_path / "cluster/replica-1/data/metadata/metadata.sqlite").exists
+            )
             await released.run_command("admin", "invite", site_id)
             await released.enroll_site(site_id)
         with released.run_service("site", "run", "--state-directory", "alpha"):
             with released.run_service("site", "run", "--state-directory", "beta"):
-                await wait_until(lambda: list(beta.model_directory.glob("snapshot/*1-*")))
+                await wait_for_released_build(lambda: list(beta.model_directory.glob("snapshot/*1-*")))
             write_federation(tmp_path, encoder_quorum=2, pace="continuous", round_seconds=3600)
             await released.run_command("admin", "apply", path)
-            await wait_until(lambda: read_activity(alpha).rounds[0].round_number == 2)
+            await wait_for_released_build(lambda: read_activity(alpha).rounds[0].round_number == 2)
         write_federation(tmp_path, encoder_quorum=1, pace="fixed", round_seconds=3600)
         await released.run_command("admin", "apply", path)
 
@@ -107,7 +116,7 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
             return (await admin.get_status()).current_round is not None
 
         with released.run_service("site", "run", "--state-directory", "beta"):
-            await wait_until(is_outdated)
+            await wait_for_released_build(is_outdated)
             await wait_until(has_open_round)
             status = await admin.get_status()
             assert (status.refusal_reason, status.last_round_number) == (RefusalReason.OUTDATED_PLAN, 3)
@@ -142,7 +151,7 @@ async def initialize_release(directory, port, commit):
 @contextlib.asynccontextmanager
 async def run_released_replica(released, replica_directory):
     with released.run_service("coordinator", "run", replica_directory):
-        async with AdminClient(Path("cluster/admin"), timeout_seconds=120) as admin:
+        async with AdminClient(Path("cluster/admin"), timeout_seconds=900) as admin:
             assert await admin.is_cluster_ready()
         yield
 
