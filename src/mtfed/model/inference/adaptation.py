@@ -5,15 +5,18 @@ the posterior modes at several scales, weighted by their evidence. Many labels t
 error completely, and few labels change little, so no minimum count is needed.
 """
 
+import functools
 import itertools
 import math
 import warnings
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.linalg import vector_norm
 
 from mtfed.codec import Model, split_head
 from mtfed.codec.outputs import split_model
@@ -54,6 +57,18 @@ _LOSS_TOLERANCE = 1e-4
 """Newton's method ends at a step that would reduce the summed loss by less than this."""
 
 
+class _LossExpansion(NamedTuple):
+    """The summed loss and its derivatives at `change`. They exclude the prior, so all priors share them."""
+
+    change: Tensor
+    loss: Tensor
+    gradient: Tensor
+    hessian: Tensor
+
+    def compute_penalized_loss(self, precisions: Tensor) -> Tensor:
+        return self.loss + precisions @ self.change.square() / 2
+
+
 def adapt_export(
     export: Export,
     dataset: SiteDataset,
@@ -80,13 +95,14 @@ def adapt_export(
         report_progress("Adapting heads", index, len(names))
         selections = list(zip(parts, samples[name], strict=True))
         indexes = [rows.searchsorted(own) for rows, own in zip(shared_rows, samples[name], strict=True)]
-        values = scores[np.r_[indexes[0], len(shared_rows[0]) + indexes[1]]].double()
-        if not (embeddings := values[:, len(names) :]).isfinite().all():
+        values = scores[np.r_[indexes[0], len(shared_rows[0]) + indexes[1]]]
+        if not values[:, len(names) :].isfinite().all():
             raise ConfigurationError(
                 f"the output of encoder {definition.encoder!r} is NaN or infinite for a row of task {name}"
             )
         labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
         head = torch.tensor(model.heads[name], dtype=torch.float64)
+        embeddings = values[:, len(names) :].double()
         outputs = split_head(head).compute_output(embeddings) + values[:, index]
         task_loss = create_task_loss(split_tasks(tasks)[name])
         change = fit_head_change(
@@ -155,8 +171,11 @@ def fit_head_change(
 ) -> Tensor:
     """Return the change of the weights, and last of the bias, of the head that gave `outputs`."""
     mean_embedding = embeddings.mean(0)
-    embedding_scale = embeddings.var(0, correction=0).sum().sqrt().clamp(min=1e-3)
-    inputs = torch.nn.functional.pad((embeddings - mean_embedding) / embedding_scale, (0, 1), value=1.0)
+    inputs = torch.nn.functional.pad(embeddings, (0, 1))
+    inputs[:, :-1] -= mean_embedding
+    embedding_scale = (vector_norm(inputs) / math.sqrt(len(inputs))).clamp(min=1e-3)
+    inputs /= embedding_scale
+    inputs[:, -1] = 1
     errors = task_loss.compute_gradients(outputs, targets)
     error_variance = _estimate_error_variance(task_loss, errors, subject_ids)
     dispersion = error_variance * compute_design_effect(errors.numpy(), subject_ids)
@@ -166,13 +185,16 @@ def fit_head_change(
     weight_factor = _REGRESSION_WEIGHT_FACTOR * error_variance if task_loss.task_type.is_continuous else 1
     weight_precision = max(dispersion, weight_dispersion) / weight_factor
     modes, log_evidences = [], []  # The summed loss over `dispersion` is the negative log-likelihood.
-    mode = inputs.new_zeros(inputs.shape[1])
+    expand_loss = functools.partial(_expand_loss, task_loss, inputs, outputs, targets)
+    mode = expand_loss(inputs.new_zeros(inputs.shape[1]))
     bias_prior = _create_bias_prior(task_loss, len(np.unique(subject_ids)))
-    for bias_variance, weight_variance in itertools.product(bias_prior, _WEIGHT_VARIANCES):
-        precisions = torch.full_like(mode, weight_precision / weight_variance)
+    # With many rows, `bias_variance` barely moves the mode, so the inner iterations need at most one step.
+    for weight_variance, bias_variance in itertools.product(_WEIGHT_VARIANCES, bias_prior):
+        precisions = torch.full_like(mode.change, weight_precision / weight_variance)
         precisions[-1] = dispersion / bias_variance
-        mode, loss, hessian = _find_posterior_mode(task_loss, inputs, outputs, targets, precisions, mode)
-        modes.append(mode)
+        mode = _find_posterior_mode(expand_loss, precisions, mode)
+        modes.append(mode.change)
+        loss, hessian = mode.compute_penalized_loss(precisions), mode.hessian + precisions.diag()
         laplace_term = (precisions.log().sum() - hessian.logdet()) / 2
         log_evidences.append(math.log(bias_prior[bias_variance]) - loss / dispersion + laplace_term)
     change = torch.stack(log_evidences).softmax(0) @ torch.stack(modes)
@@ -212,30 +234,31 @@ def _estimate_weight_dispersion(
     subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
     gradients = inputs.new_zeros(len(subjects), inputs.shape[1])
     gradients.index_add_(0, torch.from_numpy(subject_indexes), inputs * (errors - errors.mean())[:, None])
-    return float(gradients.square().sum() / (curvatures @ inputs.square().sum(1)).clamp(min=1e-9))
+    return float(vector_norm(gradients) ** 2 / (curvatures @ vector_norm(inputs, dim=1) ** 2).clamp(min=1e-9))
+
+
+def _expand_loss(
+    task_loss: TaskLoss, inputs: Tensor, outputs: Tensor, targets: Tensor, change: Tensor
+) -> _LossExpansion:
+    outputs = outputs + inputs @ change
+    hessian, curvatures = inputs.new_zeros(len(change), len(change)), task_loss.compute_curvatures(outputs)
+    for start in range(0, len(inputs), _BLOCK_ROW_COUNT):
+        block = inputs[start : start + _BLOCK_ROW_COUNT]
+        hessian.addmm_(block.T, block * curvatures[start : start + _BLOCK_ROW_COUNT, None])
+    gradient = task_loss.compute_gradients(outputs, targets) @ inputs
+    return _LossExpansion(change, task_loss.compute_losses(outputs, targets).sum(), gradient, hessian)
 
 
 def _find_posterior_mode(
-    task_loss: TaskLoss, inputs: Tensor, outputs: Tensor, targets: Tensor, precisions: Tensor, change: Tensor
-) -> tuple[Tensor, Tensor, Tensor]:
-    """Run Newton's method from `change`. Return the mode, and the penalized loss and its Hessian there."""
-
-    def compute_loss(candidate: Tensor) -> Tensor:
-        losses = task_loss.compute_losses(outputs + inputs @ candidate, targets)
-        return losses.sum() + precisions @ candidate.square() / 2
-
-    loss = compute_loss(change)
+    expand_loss: Callable[[Tensor], _LossExpansion], precisions: Tensor, expansion: _LossExpansion
+) -> _LossExpansion:
+    """Run Newton's method from `expansion`, and return the expansion at the mode."""
     for _ in range(_MAXIMUM_ITERATION_COUNT):
-        new_outputs = outputs + inputs @ change
-        gradient = task_loss.compute_gradients(new_outputs, targets) @ inputs + precisions * change
-        hessian, curvatures = precisions.diag(), task_loss.compute_curvatures(new_outputs)
-        for start in range(0, len(inputs), _BLOCK_ROW_COUNT):
-            block = inputs[start : start + _BLOCK_ROW_COUNT]
-            hessian.addmm_(block.T, block * curvatures[start : start + _BLOCK_ROW_COUNT, None])
-        step = torch.linalg.solve(hessian, gradient)
+        change, loss = expansion.change, expansion.compute_penalized_loss(precisions)
+        gradient = expansion.gradient + precisions * change
+        step = torch.linalg.solve(expansion.hessian + precisions.diag(), gradient)
         if gradient @ step / 2 < _LOSS_TOLERANCE:
             break
-        while (new_loss := compute_loss(change - step)) > loss:
+        while (expansion := expand_loss(change - step)).compute_penalized_loss(precisions) > loss:
             step /= 2
-        change, loss = change - step, new_loss
-    return change, loss, hessian
+    return expansion
