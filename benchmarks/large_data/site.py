@@ -1,6 +1,7 @@
 """One large site and one small one, driven through the command line as a hospital would."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -115,6 +116,7 @@ class SiteBenchmark(contextlib.ExitStack):
         self._run_command("", "admin", "pause")
 
     def measure_scoring(self) -> None:
+        self._wait_until_round_ends()
         model, index_path = self._directory / "model", self._directory / "index.parquet"
         options = ["--state-directory", self._state.directory, "--output-directory", model]
         self._run_command("site export", "site", "export", *options)
@@ -135,6 +137,12 @@ class SiteBenchmark(contextlib.ExitStack):
         predictor, start_time = mtfed.load_model(model), time.perf_counter()
         predictions = predictor.predict(self._data_directory, tasks=[HOURLY_TASK], index_path=index_path)
         print(f"Predictor.predict {predictions.height / (time.perf_counter() - start_time):8,.0f} rows/s")
+
+    def _wait_until_round_ends(self) -> None:
+        """After `admin pause`, the site still trains the open round on the cores that are measured."""
+        command = [self._program, "status", "--json"]
+        while json.loads(subprocess.check_output(command, env=self._environment))["current_round"]:
+            time.sleep(_POLL_SECONDS)
 
     def _start_process(self, *arguments: object) -> psutil.Process:
         process = psutil.Popen(
