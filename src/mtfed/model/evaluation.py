@@ -154,11 +154,15 @@ def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vect
     return np.concatenate([np.empty((0, layout.head_size)), *heads], dtype=np.float32)
 
 
-@contextlib.contextmanager
-def limit_threads(layout: Layout) -> Iterator[None]:
+def limit_threads(layout: Layout) -> contextlib.AbstractContextManager[None]:
     """Use few threads for a small encoder, which a thread per core slows down on a busy machine."""
+    return limit_thread_count(1 + layout.parameter_count // _PARAMETERS_PER_THREAD)
+
+
+@contextlib.contextmanager
+def limit_thread_count(maximum_count: int) -> Iterator[None]:
     thread_count = torch.get_num_threads()
-    torch.set_num_threads(min(thread_count, 1 + layout.parameter_count // _PARAMETERS_PER_THREAD))
+    torch.set_num_threads(min(thread_count, maximum_count))
     try:
         yield
     finally:

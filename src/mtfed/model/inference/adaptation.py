@@ -27,7 +27,7 @@ from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import map_batches
+from mtfed.model.evaluation import limit_thread_count, map_batches
 from mtfed.model.inference.export import Export, shift_head
 from mtfed.model.inference.recalibration import select_trained_heads
 from mtfed.model.linear_path import compute_path_outputs, filter_features
@@ -52,6 +52,8 @@ _MAXIMUM_ROW_COUNT = 200_000
 """A task with more labelled rows is adapted on a random sample of this size."""
 _BLOCK_ROW_COUNT = 2048
 """The Hessian adds up blocks that fit a core's cache."""
+_HESSIAN_SIZE_PER_THREAD = 2**15
+"""Threads synchronize after each block, which on busy cores takes longer than a small block's product."""
 _MAXIMUM_ITERATION_COUNT = 50
 _LOSS_TOLERANCE = 1e-4
 """Newton's method ends at a step that would reduce the summed loss by less than this."""
@@ -91,36 +93,38 @@ def adapt_export(
     samples = {name: _sample_rows(dataset, name) for name in names}
     shared_rows = [merge_indexes(sample[index] for sample in samples.values()) for index in range(len(parts))]
     scores = _score_rows(encoder, model, names, list(zip(parts, shared_rows, strict=True)), report_progress)
-    for index, name in enumerate(names):
-        report_progress("Adapting heads", index, len(names))
-        selections = list(zip(parts, samples[name], strict=True))
-        indexes = [rows.searchsorted(own) for rows, own in zip(shared_rows, samples[name], strict=True)]
-        values = scores[np.r_[indexes[0], len(shared_rows[0]) + indexes[1]]]
-        if not values[:, len(names) :].isfinite().all():
-            raise ConfigurationError(
-                f"the output of encoder {definition.encoder!r} is NaN or infinite for a row of task {name}"
+    with limit_thread_count(1 + encoder.layout.head_size**2 // _HESSIAN_SIZE_PER_THREAD):
+        for index, name in enumerate(names):
+            report_progress("Adapting heads", index, len(names))
+            selections = list(zip(parts, samples[name], strict=True))
+            indexes = [rows.searchsorted(own) for rows, own in zip(shared_rows, samples[name], strict=True)]
+            values = scores[np.r_[indexes[0], len(shared_rows[0]) + indexes[1]]]
+            if not values[:, len(names) :].isfinite().all():
+                raise ConfigurationError(
+                    f"the output of encoder {definition.encoder!r} is NaN or infinite "
+                    f"for a row of task {name}"
+                )
+            labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
+            head = torch.tensor(model.heads[name], dtype=torch.float64)
+            embeddings = values[:, len(names) :].double()
+            outputs = split_head(head).compute_output(embeddings) + values[:, index]
+            task_loss = create_task_loss(split_tasks(tasks)[name])
+            change = fit_head_change(
+                task_loss,
+                embeddings=embeddings,
+                outputs=outputs,
+                targets=task_loss.scale_site_labels(torch.from_numpy(labels)),
+                subject_ids=np.concatenate([part.subject_ids[rows] for part, rows in selections]),
             )
-        labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
-        head = torch.tensor(model.heads[name], dtype=torch.float64)
-        embeddings = values[:, len(names) :].double()
-        outputs = split_head(head).compute_output(embeddings) + values[:, index]
-        task_loss = create_task_loss(split_tasks(tasks)[name])
-        change = fit_head_change(
-            task_loss,
-            embeddings=embeddings,
-            outputs=outputs,
-            targets=task_loss.scale_site_labels(torch.from_numpy(labels)),
-            subject_ids=np.concatenate([part.subject_ids[rows] for part, rows in selections]),
-        )
-        export = shift_head(
-            export,
-            name,
-            float(change[-1]),
-            weight_offsets=change[:-1].numpy(),
-            row_count=len(labels),
-            mean_label=float(labels.mean()),
-            mean_prediction=float(task_loss.task_type.convert_outputs(outputs.numpy()).mean()),
-        )
+            export = shift_head(
+                export,
+                name,
+                float(change[-1]),
+                weight_offsets=change[:-1].numpy(),
+                row_count=len(labels),
+                mean_label=float(labels.mean()),
+                mean_prediction=float(task_loss.task_type.convert_outputs(outputs.numpy()).mean()),
+            )
     return export
 
 
