@@ -2,7 +2,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.learning.optimizer import EncoderStep, HashedGain, InputGain, NesterovMomentum, WeightDecay
+from mtfed.learning.optimizer import (
+    EncoderStep,
+    HashedGain,
+    InputGain,
+    NesterovMomentum,
+    TrustRegion,
+    WeightDecay,
+)
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from tests.codec.samples import create_layout
 
@@ -87,3 +94,10 @@ def test_the_input_gain_scales_the_step_and_the_decay_only_before_a_hashed_block
         InputGain(0.5).transform_step(step, {})
         assert step.delta.tolist() == [expected, 1, 1]
         assert step.parent_factors == [1 - 0.25 * expected, 0.75, 0.75]
+
+
+def test_a_round_without_an_encoder_sum_keeps_the_trust_radius():
+    region, state = TrustRegion(1, rate=1, is_trained=True), {"last_delta": np.full(4, 0.1, np.float32)}
+    region.transform_step(create_step(create_layout(4), 0), state)
+    region.transform_step(step := create_step(create_layout(4), 0.1), state)
+    assert step.delta == pytest.approx(0.1)

@@ -151,6 +151,8 @@ class TrustRegion(Transform):
     state_names: ClassVar[tuple[str, ...]] = ("last_delta",)
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        if not step.delta.any():  # A wrapped or withheld sum says nothing about the radius.
+            return
         last_delta = state["last_delta"]
         factor = math.sqrt(max(self.rate, _MINIMUM_RADIUS_RATE))
         smallest, largest = (radius / factor for radius in _RADIUS_RANGE)
