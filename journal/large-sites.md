@@ -106,6 +106,44 @@ opens during its nightly reload, unless a quorum needs it.
 `site export` no longer reads the events, but adapting a head embeds up to 200,000 rows twice and fits up to 12 priors. That took 44 CPU
 seconds with one hourly task of 120,000 rows, before the changes above. Fewer rows would need a check of rare outcomes.
 
+## Adapting the heads
+
+`site export` took 67 to 75 s and about 300 CPU seconds on 8 cores at 200,000 stays, but only 45 CPU seconds on one thread. There were three causes.
+
+- The benchmark started it right after `admin pause`, while the site trained the open round on the same cores. It now waits for that round.
+- Each 2,048 rows of a Hessian are a parallel region of under a millisecond. On busy cores, OpenMP's threads spun at its end for one that was not
+  running. A hospital meets this too, if it exports during a round. The fit now has a thread for each 32,768 elements of the Hessian: one for the built-in encoders.
+- Each prior computed the Hessian again at the previous mode, and the inner loop changed the weights' variance, which moves the mode most. The loss's
+  derivatives are now shared, and the inner loop changes the bias's variance. Five heads need 50 Hessians in place of 144.
+
+All figures are CPU seconds of "small" at 200,000 stays with five heads, on 32 cores with a load of 80 to 170. Old and new runs alternated.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Shared derivatives, the order, and fewer copies of the embeddings | The five fits, 1 thread, one run | 20.3 | 7.8 |
+| The same | `site export`, 1 thread | 46.9, 46.0, 44.1 | 28.9, 32.9, 28.3 |
+| The same | One head's fit, 3 threads | 41.4, 26.5, 20.6 | 28.3, 6.6, 6.9 |
+| One thread in place of 3 | One head's fit | 28.3, 6.6, 6.9 | 1.4, 1.3, 1.3 |
+| Both | `site export`, 3 threads | 123, 161, stopped | 26.7, 29.5, 28.1 |
+| Both | The same, seconds of wall time | 78, 107, over 240 | 24, 24, 32 |
+
+On idle cores the gain is smaller, and one thread may fit more slowly than several; that was not measured.
+
+The modes differ within Newton's tolerance: by at most 0.00005 in an output of those five heads. On PhysioNet 2019 at 12 sites, with development
+subjects (`benchmarks.site_adaptation`, seeds 4 to 6, both fits on the same federation), the mean score of 35 pairs changed by -.000001, +.00003 and -.000002, and no pair's by more than .0009.
+
+**What remains** is about 15 CPU seconds of scoring rows, on all threads, 8 of fitting, on one, and 4 of imports and verifying the cache.
+
+Scoring has no hot spot. Of a million hourly rows' samples, the sparse products take 17%, the features' kernel 16%, the series basis 13%, selecting the entries of
+the primary, tail and path codes 13%, the gated block 12%, and the path's filters 8%. Most of that code also trains, so fusing it would change a model's bits.
+
+| Tried on 100,000 hourly rows, 2 threads | CPU seconds | Verdict |
+|---|---|---|
+| Batches of 2,048 rows, as they are | 2.9 to 3.3 | |
+| Of 1,024 | 2.9 to 3.1 | No gain beyond the noise |
+| Of 512 or 256 | 3.6 to 3.8 | Slower |
+| 2,048, with `reuse_large_buffers` | 2.8 | Not kept: system time is under 3% without it, so page faults are not the limit |
+
 ## Memory
 
 The mapped events count as resident once touched. They were released after every 64 rows, which made prediction fault on each

@@ -40,7 +40,7 @@ docs/data.md has the table, of 0da7157d. The first update (259 to 282 s, 6.8 GB)
 |---|---|
 | The first append and its reload: 98 to 105 s, against 60 | Three passes index another tool's files, once. On 100 files they took 0.6, 0.65 and 2.0 s, for the subjects, the codes and the units. Reading only four columns for the units cut a file's 20.5 ms to 16.8, which is too little, and was not kept |
 | `predict`: 77,000 to 81,000 rows a second at 4 million rows, against 100,000. `Predictor.predict` reached 73,000 to 96,000 | Each further row takes 9 to 10 µs, and 4.4 of 8 cores work. On one thread, half a million rows spent 48% in scoring, 25% in reading and 21% in imports. The linear path filters a batch's entries again, which is 14% of the scoring |
-| `site export`: 67 to 75 s at 200,000 stays | The benchmark started it while the site still trained a round on the same cores, so that is an upper bound |
+| `site export`: 67 to 75 s at 200,000 stays | The benchmark started it while the site still trained a round on the same cores, where the threads of the heads' fit mostly waited for each other. At 1 million stays it took 76 to 77 s, and 312 to 320 CPU seconds. [That is fixed](large-sites.md#adapting-the-heads), but was not timed again on this machine |
 
 ## Figures that left the manual
 
