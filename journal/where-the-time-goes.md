@@ -87,10 +87,10 @@ So the times are not a pair with those above. The limits are counted as above.
 What stands in the way:
 
 - **Rounds matter more than their length now.** Even at the limit, 16 rounds take over 60 s. On `hospital-holdout`, the regressions are last until version 11, and `septic_shock` until 15.
-- **`default` 304 stops improving at version 13**, with a mean margin of .008, which falls to .006. `peak_lactate` falls from .003 short to .011 short; `drug_reaction` and `hypoglycemia` end .004 and .002 short. The cause is unknown.
+- **`default` 304 stops improving at version 13**, with a mean margin of .008, which falls to .006. `peak_lactate` falls from .003 short to .011 short; `drug_reaction` and `hypoglycemia` end .004 and .002 short. [hashed-decay](hashed-decay.md) has the cause.
   The same decline of `peak_lactate` caused two misses [at da437f3](time-to-target.md), but there only one task missed. The 8-bit kernel, the 2-bit step, the two rows per code and the smaller batches on slow cores were not separated here.
 - **The tail is 1.6 to 1.7 s.** On these cores the larger sites train for 3.4 to 6.8 s, which is longer than their target time.
-- From round 13 on, `hospital-holdout`'s rounds took 12 to 14 s, with 8 to 10 s of training at the slowest site. The [linear residual](residual-path.md) of a cycle's last rounds is the likely cause; it was not profiled.
+- From round 13 on, `hospital-holdout`'s rounds took 12 to 14 s, with 8 to 10 s of training at the slowest site. The [linear residual](residual-path.md) of a cycle's last rounds was [the cause](hashed-decay.md#the-residuals-rows).
 - A restarted site that catches up at 1 Mbps still cost one round 5 s.
 
 ## 10 million stays
