@@ -343,6 +343,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
 - [Every user could read an adapted export](private-exports.md)
 - [What the fixes of 0.4.3 cost in the standard experiments](quality-of-0.4.3.md)
+- [The quality of 0.5.0 on one commit, against 0.4.3, and 8 bits against float32](quality-of-0.5.0.md)
 - [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
 - [A rare measurement silently became a code without values](rare-measurement-without-a-scaling.md)

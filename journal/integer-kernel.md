@@ -71,7 +71,7 @@ With 50,000 codes, one profile of a site with 5,312 rows had 1.9 s of local step
 | `default` 4, bfloat16 | .8026 | .8087 | .8088 |
 | 8 bits | .8019 | .8064 | .8060 |
 
-These are one run each, and drew different rows and noise from round 2 on. **They do not show that 8 bits are free**; the evidence for that is the deltas' slope above. No pair was run on real data.
+These are one run each, and drew different rows and noise from round 2 on. **They do not show that 8 bits are free**; the evidence for that is the deltas' slope above. [Later pairs on real data](quality-of-0.5.0.md#8-bits-against-float32) found no loss.
 
 Not built:
 
