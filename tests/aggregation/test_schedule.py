@@ -470,6 +470,13 @@ def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_eve
     assert read_state(federation.manifest).cycle.is_restart and not federation.manifest.stale_tasks
 
 
+def test_an_unfinished_cycle_of_release_0_4_3_is_followed_by_a_challenger(federation):
+    federation.manifest = convert_to_release_state(federation.manifest, has_ended=False)
+    assert federation.run_rounds(2) == [CycleReason.START]
+    state = read_state(federation.manifest)
+    assert state.cycle.is_restart and state.incumbent is not None
+
+
 def test_a_converged_federation_of_release_0_4_3_starts_no_cycle(federation):
     federation.manifest = convert_to_release_state(federation.manifest)
     assert federation.run_rounds(3) == [] and not federation.manifest.stale_tasks

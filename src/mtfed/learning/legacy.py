@@ -59,13 +59,17 @@ def convert_unversioned_state(manifest: Manifest) -> dict[str, Any]:
 
 
 def _convert_cycle(cycle: Mapping[str, Any], manifest: Manifest) -> dict[str, Any] | None:
-    """Without a cycle, the next round starts a challenger. Up to release 0.3.1, the heads could be biased."""
-    if "head_lags" not in cycle or (cycle["reason"] == "divergence" and not cycle.get("has_ended")):
+    """Without a cycle, the next round starts a challenger, which only a comparison promotes.
+
+    Up to release 0.3.1, the heads could be biased. An unfinished cycle has trained no linear path, so its
+    finishing rounds would find no evidence for a task with few validation subjects.
+    """
+    if "head_lags" not in cycle or not cycle.get("has_ended"):
         return None
     has_trained = manifest.step_hash != UNCHANGED_STEP_HASH
     return _select_keys(cycle, _CYCLE_KEYS) | {
         "reason": cycle["reason"].replace("divergence", "start"),
-        "phase": "validation" if cycle.get("has_ended") else "training",
+        "phase": "validation",
         "outdated_tasks": [
             task
             for task, head in manifest.heads.items()
