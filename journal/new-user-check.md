@@ -143,3 +143,18 @@ The manual's commands were run from an installed wheel, on three replicas and fi
 | Five formats had new fields, but the version numbers of 0.4.3 | Raised. Found by comparing the fields of every structure in both releases |
 
 Raising the version of all of a site's files at once failed: a privacy ledger's encoding is part of its noise's key, so every seeded draw changed. Only the four changed files have a new version.
+
+### An upgrade in the middle of a cycle
+
+A 0.4.3 federation of 6 sites was upgraded by `benchmarks.upgrade`. Two of its tasks have about 155 labels. Each row is one run, with the mean test AUROC of 9 tasks.
+
+| Upgraded at | The unfinished cycle | Before | After a further cycle |
+|---|---|---|---|
+| Version 14; 15 | Continues | .782; .786 | .737; .733. Both small tasks ended `no_evidence` |
+| Version 17 | Is replaced by a challenger (chosen) | .777 | .777 |
+| Version 6 | The same | .764 | .764 |
+| Version 40; 43, converged | | .781; .787 | .781; .786 |
+
+The continued cycle had trained no linear path, so only about 15 validation subjects judged those heads. With a challenger, no head falls.
+**The challenger was discarded in every one of these runs**, also against the model of version 6, which therefore stays about .02 below a converged one. On this cohort a task's gain has a standard error of 2 to 25%, or is unknown.
+In process, with linear data, the challenger was promoted after upgrades at versions 2 and 3.
