@@ -1,6 +1,6 @@
 # Bad heads in small federations
 
-**Problem.** On seeds 2000 to 2099 of `benchmarks.acceptance`, commit e508e05 left 3 of 243 heads over .01 of skill below a constant, and 10 miscalibrated or over .03 below a pooled linear model. Seeds 1000 to 1099 had given 0 and 10 of 253.
+**Problem.** On seeds 2000 to 2099 of `benchmarks.acceptance`, commit e508e05 left 3 of 247 heads over .01 of skill below a constant, and 10 miscalibrated or over .03 below a pooled linear model. Seeds 1000 to 1099 had given 0 and 10 of 253.
 And in a run with 50,000 codes, a task with about 400 labels fell from a test AUROC of .711 to .500 in the [finishing rounds](finishing-rounds.md).
 
 **Method.** One cycle was recorded for each of 200 configurations, most of them with under 2,600 subjects, because all failures but three were that small. Each of their 509 heads was then finished up to 24 times, with new
@@ -51,3 +51,17 @@ With all changes, no task of `natural-12-dev` moved by more than .001 of AUROC o
 | A larger default scale of the head if the folds disagree | One real task of 180 small sites gained .007 of AUROC, and the heads below a constant rose from 2.8 to 3.2 of 422 |
 | A head's prior that widens with the path's scale; a prior that forbids subtracting the path; a larger variance of the validation subjects | Each at most 0.4 fewer heads below a constant, of 422 |
 | A threshold of 2 in place of 4 for the evidence | It would keep 6 of those 7 U-shaped outcomes, and give evidence to 18% of the tasks without a signal, against 4.7% |
+
+## Results on new seeds
+
+| Code | Seeds | Heads | Mean skill | Pooled linear | Lowest | Below a constant | Far below pooled linear | Miscalibrated |
+|---|---|---|---|---|---|---|---|---|
+| Release 0.4.3 | 1000:1100 | 253 | .143 | | -.088 | 24 | 54 | 35 |
+| Commit 31cc4e5 | 1000:1100 | 253 | .163 | | -.007 | 0 | 6 | 4 |
+| Commit e508e05 | 2000:2100 | 247 | .150 | .114 | -.040 | 3 | 5 | 7 |
+| Commit 3b21d3ca | 3000:3100 | 244 | .165 | .123 | -.038 | 1 | 4 | 1 |
+
+Only rows with the same seeds are paired. The stored results of e508e05 have four more heads than were first counted, and the same faults. In the last row, 37 configurations with at most 40 codes ran on 719bb194; one was repeated on 3b21d3ca, with identical results.
+
+The head below a constant is that of 3095, a label without a signal. Its outputs correlate with its 121 validation labels at z = 2.7, and the noise added to that. With those subjects and new noise, 2 of 12 replays fail, and with new subjects none of 24.
+Any test with the usual power lets some such heads pass: the replays above expect 1.4 in 509. The other failures are 3015, 3036 and 3058, which were not analyzed further.

@@ -14,6 +14,13 @@ def test_a_label_without_a_signal_ends_level_with_a_constant():
     assert result["skill"] > -0.01
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its evidence is 12.5, where 4 suffices")
+def test_a_head_that_agrees_with_its_validation_labels_by_chance_ends_level_with_a_constant():
+    """It has 2 sites, 1,207 subjects and 99 codes."""
+    results = measure_federation(create_cohort(draw_configuration(3095)), absent_fraction=0)
+    assert results["t1-regression-product-0"]["skill"] > -0.01
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the sums' noise costs the path .04 of skill")
 def test_a_signal_in_many_codes_of_few_subjects_ends_near_a_pooled_linear_model():
     """It has 2 sites, 555 subjects and 119 codes."""
