@@ -120,3 +120,7 @@ Three replicas and 9 masked sites, two of them with ε = 8. Three of the rare ta
 
 The mean score of all tasks was .776, .776, .773 and .777. That run preceded the finishing rounds and the final prior. The last row shows the limit: a rare task's
 comparison cannot see a loss of .015.
+
+## Release 0.5.0
+
+At commit 3b21d3ca, 40 new configurations from seed 6000 have 95 heads. They end .001 below a new federation on average, 5 of them by over .01, and 3 end over .01 above it. At 4f9915aa, the 106 heads from seed 5000 had 2 and 9. The runs are not paired.

@@ -62,3 +62,10 @@ A young head's outputs vary less than its bias errs, so with a threshold of 0 al
 
 With definition version 4 on 12 natural sites, the two tasks that had missed the target were run again with seed 3, each beside a control that removes the site's labels. Inverted, `record_over_48h` lost .029, and .022 in the control. `sepsis_next_12h` lost .001, and -.010.
 Both were withheld in round 2. So the target of .02 is still missed, but mostly because 29% of a task's labels are worth that much. The rest, .007 and .011, is within the difference between paired runs.
+
+## Release 0.5.0
+
+At commit 719bb194, [18 inversions](../docs/validation.md#wrong-labels-at-one-site) on 12 natural sites lost .010 on average. Only `sepsis_after_24h` exceeds .02, in all three seeds. In seed 41 it lost .0322, and .0325 when the site's labels were removed instead.
+So no rule that withholds labels can meet the target there. Training on the complement of contradicting labels could, but it would guess what the export means, and was not built.
+
+At commit 3b21d3ca, both reproductions pass on real processes. A wrong export leaves the converged rare task at a test AUROC of .801, and corrected labels start a cycle that takes it from .771 to .796.
