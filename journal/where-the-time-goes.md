@@ -170,6 +170,56 @@ The questions for separate machines, each of which needs a core for every site:
 4. What is the sync time of 2,000 and 5,000 emulated sites, now that envelopes are relayed at once?
 5. Did the finishing rounds' test against a lender keep the 10 million stays' rare task, which they erased in the run for question 1?
 
+
+### Real sites
+
+All runs are of 3b21d3ca, on Zen 5 cores, and [Benchmarks](../docs/benchmarks.md#time-to-target) has their table. The only later change of learning is to the trust radius after a round without an encoder sum, and every training round of these runs has a step of the usual size.
+The earlier runs above had Zen 3 or Zen 4 cores, so part of the gain over them is the CPU's.
+
+| Median of the first 12 rounds | `default` 401 | `hospital` 402 | `hospital-holdout` 403 | 1,000 sites |
+|---|---|---|---|---|
+| Step downloaded: half / 90% / the last | 0.6 / 0.8 / 1.3 s | 1.1 / 1.2 / 1.4 s | 1.1 / 1.3 / 1.4 s | 0.7 / 0.8 / 1.0 s |
+| Trained | 1.6 / 2.2 / 3.3 s | 2.1 / 2.7 / 3.7 s | 2.1 / 2.7 / 3.9 s | 1.7 / 2.1 / 3.6 s |
+| Receipt received | 3.1 / 3.6 / 4.0 s | 4.4 / 5.0 / 5.5 s | 4.5 / 5.1 / 5.5 s | 3.5 / 4.0 / 4.4 s |
+| Committed | 4.7 s | 6.2 s | 6.3 s | 5.6 s |
+| Its limit (calculated as above) | 2.4 s | 3.9 s | 3.9 s | 2.5 s |
+| At 1 Mbps, until the 90%: computing / sending / receiving / disk | 26 / 32 / 14 / 0% | 21 / 38 / 18 / 0% | 19 / 40 / 18 / 0% | 20 / 30 / 11 / 1% |
+| Waiting for a reply / for other sites | 22 / 6% | 17 / 5% | 18 / 5% | 32 / 7% |
+
+With 240 sites a round is now 1.6 to 2.0 times its limit, and its tail is 0.4 to 0.5 s. The last site is mostly one at 1 Mbps with a slower core or more labels. The rounds of the other three cohorts are within 0.2 s of their variant's.
+What stands in the way is the number of rounds. A regression was last in every cohort but `hospital-holdout` 406, where the rare task was. With 1,000 sites, `length_of_stay` stood .005 to .009 short from version 9 to 14.
+
+Release 0.4.3 then ran on the same machines and cohorts, after the new release. Its harness was patched to store the steps, so that it could be scored elsewhere. Only 8 or 9 versions of each run were scored, up to the 22nd.
+
+| | `default` 401 | `hospital` 402 | `hospital-holdout` 403 |
+|---|---|---|---|
+| Time to target (version): 0.4.3 | 108 s (10) | 106 s (9) | 173 s (14) |
+| 0.5.0 | 49 s (10) | 50 s (8) | 89 s (14) |
+| Median round: 0.4.3 / 0.5.0 | 11.3 / 4.8 s | 10.5 / 6.7 s | 10.6 / 6.8 s |
+| Refused rounds: 0.4.3 / 0.5.0 | 0 / 0 | 1 / 0 | 2 / 0 |
+| Peak GB of a replica: 0.4.3 / 0.5.0 | 1.1 / 1.5 | 1.2 / 1.7 | 1.3 / 1.7 |
+| Peak GB of a site | 0.9 / 1.1 | 0.9 / 1.1 | 0.9 / 1.1 |
+
+So the time is about halved by shorter rounds, not by fewer. The reasons of 0.4.3's refusals were not recorded; each cost it about 10 s.
+
+### 10 million stays again
+
+Two runs of 47 rounds on `large` 1, with the setup and the baseline [above](#10-million-stays). Cells are scores minus boosting.
+
+| | b20ce847, Zen 3 | 3b21d3ca, Zen 5 |
+|---|---|---|
+| Median round, and a finishing round | 26.1 s; 43 to 82 s | 21.5 s; 17 to 20 s |
+| Trained: half / 90% / the last | 18.1 / 21.0 / 24.2 s | 12.3 / 16.0 / 20.1 s |
+| Until the 90%: computing / link / waiting for a reply / for other sites | 72 / 5 / 9 / 15% | 62 / 7 / 8 / 23% |
+| All tasks within .02 | Never; 13 at version 20 | From version 19, after **401 s** |
+| `peak_lactate` at version 20, and at the end | -.059, -.038 | -.019, -.009 |
+| `septic_shock` before the finishing rounds, and after | +.118, **-.093** | +.104 at version 28, +.095 |
+| The other 12 tasks, at the end | -.008 to +.006 | +.001 to +.019 |
+
+- In the first run, the finishing rounds made `septic_shock`, with 322 subjects, `no_evidence`. The [test against a lender](finishing-rounds.md) was added for it, so the second run is not on unseen data.
+- No change between the two commits was meant to affect these training rounds. The likely cause of the difference is the row budget, which shrinks the batches on slower cores. That was not isolated.
+- The round is bound by computing. On Zen 3, a site's profile had 82% in the wide block's kernel: the local steps took 38%, the heads' sample 33% and the validation 20%. The last two could shrink with the number of sites that label a task, which was not tried.
+
 ### Emulated sites
 
 Three runs of each size at 222eec16, in turn, on 13 machines of family 25 with AVX-512. Later commits did not change the coordinator. The ranges are of rounds 2 to 5 of all three.
