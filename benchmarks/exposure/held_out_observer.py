@@ -141,7 +141,10 @@ class HeldOutObserver:
             np.arange(len(self._targets)),
         )
         embeddings = torch.cat(list(iterate_embeddings(self._encoder, record.base, self._features, rows)))
-        head_outputs = split_head(torch.tensor(record.base.heads[self._task])).compute_output(embeddings)
+        head_outputs, lender_outputs = (
+            split_head(torch.tensor(record.base.heads[task])).compute_output(embeddings).double()
+            for task in (self._task, state.lender.task if state.lender else self._task)
+        )
         path_outputs = torch.zeros_like(self._targets)
         if state.path_limit:
             path = torch.from_numpy(create_fold_models(record.base.linear_paths[self._task]).mean(0))
@@ -150,7 +153,8 @@ class HeldOutObserver:
             )
             path_outputs = inputs.to_dense().double() @ path[WEIGHT_INDEXES] + path[BIAS_INDEX]
         scored = ScoredRows(
-            head_outputs=head_outputs.double(),
+            head_outputs=head_outputs,
+            lender_outputs=lender_outputs,
             path_outputs=path_outputs,
             fold_outputs=path_outputs,
             targets=self._targets,
