@@ -47,6 +47,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
 | | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
 | | [persistent-noise](persistent-noise.md) | Noise that an observer cannot average over the rounds, built and not adopted |
+| | [noise-for-many-codes](noise-for-many-codes.md) | Why exposure rose after release 0.4.3, and the noise that lowers it again |
+| | [bound-on-the-encoders-delta](bound-on-the-encoders-delta.md) | What a bound on one subject in the encoder's delta costs |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |

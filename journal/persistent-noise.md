@@ -1,7 +1,7 @@
 # Noise that no average removes
 
 **Problem.** One cycle exposed a rare task's positives with an AUROC of .79 to .81, against .73 in release 0.4.3. Without the encoder's sum it was .61, so the paths, the finishing sums and the votes add almost nothing.
-Which change since 0.4.3 causes the difference is not known. The rare task's test AUROC has risen too, from .83 to .86.
+[noise-for-many-codes](noise-for-many-codes.md) later found the causes, and has the fix. The rare task's test AUROC has risen too, from .83 to .86.
 
 **A wrong guess.** A single round reveals most in a cycle's first eight, so I tripled their noise. That changed nothing. The noise of 600 events is new in each round, and a subject's gradient is not.
 The observer's mean over a cycle has the noise of about 60 events, beside the task's own 200 (calculated).

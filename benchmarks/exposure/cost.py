@@ -1,4 +1,4 @@
-"""Measures what each policy costs in test scores and calibration, at every tenth round and the last one.
+"""Measures what each policy costs in test scores and calibration, at the end of one cycle.
 
 python -m benchmarks.exposure.cost COHORT off default epsilon_3
 """
@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from benchmarks.acceptance.measurement import run_cycle
 from benchmarks.quality.cohort import load_cohort
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
@@ -25,7 +26,6 @@ if __name__ == "__main__":
     parser.add_argument("cohort", type=Path)
     parser.add_argument("policies", nargs="+", choices=POLICIES)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--round-count", type=int, default=10)
     parser.add_argument("--mixed", action="store_true", help="give every second site the default policy")
     options = parser.parse_args()
     torch.set_num_threads(1)
@@ -36,13 +36,10 @@ if __name__ == "__main__":
         )
         for index, (site_id, dataset) in enumerate(cohort.sites.items()):
             federation.set_dataset(site_id, dataset, None if options.mixed and index % 2 else POLICIES[name])
-        for number in range(1, options.round_count + 1):
-            federation.run_round()
-            if number % 10 and number < options.round_count:
-                continue
-            results = cohort.measure_model(federation.model)
-            mean = np.mean([result.score for result in results.values() if result.risk_ratio])
-            cells = [
-                f"{task} {result.score:.3f} ({result.risk_ratio})" for task, result in sorted(results.items())
-            ]
-            print(f"{name}, round {number}: mean AUROC {mean:.4f}", *cells, sep="; ", flush=True)
+        round_count = run_cycle(federation, absent_fraction=0)
+        results = cohort.measure_model(federation.model)
+        mean = np.mean([result.score for result in results.values() if result.risk_ratio])
+        cells = [
+            f"{task} {result.score:.3f} ({result.risk_ratio})" for task, result in sorted(results.items())
+        ]
+        print(f"{name}, {round_count} rounds: mean AUROC {mean:.4f}", *cells, sep="; ", flush=True)

@@ -1,0 +1,27 @@
+# What a bound on one subject in the encoder's delta costs
+
+**Problem.** A task's sums have noise of twice the largest effect of one subject. The encoder's delta has no such bound, because [the later local steps, their preconditioner and the counts of rare codes](subject-exposure.md#a-bound-on-a-subject-in-the-encoders-delta) depend on the subject too.
+
+**How far the noise is from that.** In round 4 on `hospital` (24 sites, seed 22, "small"), one positive of the rare task was made negative, three times at each of its seven sites, without noise and with the same seed.
+The unit is the RMS of the noise in one value of the encoder's sum, and the aim is at most 0.5.
+
+| Norm | Measured |
+|---|---|
+| The label's effect, at five sites | 0.7 to 6.6, with a median of 1.7 |
+| At the two largest sites | 44 and 62, almost the same for each subject. The changed class count probably changes which rows are drawn |
+| A site's whole weighted delta | 34 to 158 |
+
+## Options
+
+Each cell is one measured cycle. The real data is PhysioNet 2019 at 12 natural sites, scored on tuning subjects.
+
+| Design | Is it a bound? | Cost |
+|---|---|---|
+| Clip each site's whole delta | Yes, of twice its norm | It needs 400,000 times the noise's variance (calculated). Not run |
+| The present steps with 174 times the variance, which covers the 6.6 | No | `hospital`: the mean AUROC falls from .836 to .801, the rare task from .824 to .756, and both R² by .10 to .11 |
+| One gradient in each round, clipped per subject, with a public preconditioner. This is the trainer of a privacy budget, with a twenty-fifth of the next row's noise | Yes, but without the noise that covers it | Real data: kidney injury -.003, hourly sepsis -.030, sepsis after 24 hours -.042, and R² -.083. Sepsis within 12 hours falls from .693 to `no_evidence` |
+| That, with noise of twice the joint bound of a round's terms, in a sum of six sites | Yes | -.010, -.038, -.057 and -.089, and also `no_evidence` |
+
+Most of the cost comes from the bound, and not from its noise. That trainer changes only the input layer, takes one step in a round, and has no linear path, so these rows do not separate those three causes. A trainer that clips each subject in every tensor and every step was not built.
+
+**Decision.** None is the default, because each loses many times the .005 that a rare task may lose. The last design is what a [privacy budget](differential-privacy.md) gives a site, with an account over all rounds. The known issue and its expected-failure test stay.
