@@ -73,3 +73,19 @@ derives each retrained head's state from its parent's. It is as strict as before
 | `test_early_sealing.py` | As strict. Two cases moved to 99 sites, and new ones cover the rule that applies from 100. The expected 2.5 s follows the product |
 | `test_row_budget.py`, `test_export.py`, `test_workload.py`, `test_long_tail.py`, `test_batching.py` | As strict. No new batching test shows that the loser of two concurrent receipts is refused, which the check with site copies does |
 | The golden model hash | It was recorded anew twice, so it shows only that later changes keep these bits |
+
+## The final source of 0.5.0
+
+### Relaxed tests
+
+A model that had written none of these changes ran each test with its former limits.
+
+| Test | Judgment | Now |
+|---|---|---|
+| A site with half of the positives misses six rounds | **Weaker in three ways**, and needlessly: the limit fell from .88 to .80, the last assertion read the challenger instead of the served model, and a neighbouring case moved from round 3 to 5. It hid no fault: the ratio is .916, and the served model has .998 after the return | All three are restored and pass, so there is no known issue. A departure after round 4 still [costs up to 20%](absent-site-moved-the-mean.md#results) |
+| The 8-bit kernel | **Weaker**, which 8-bit products need: the largest error after three steps is .014, and .027 without VNNI, so the former .01 cannot hold. But the limits of .031 and .063 were 2.3 times those | 1.5 times the measured errors. The gradients still have no exact test |
+| `serving_old_data` | **Narrower.** No broken build reached the checker's reading of a download | `serving_an_old_download` does, and the checker reports it |
+| The scale of a linear path | **Weaker.** Its lower limit fell from .85 to .72 when the fit began to count 0.75 of the folds' deviation, also for the cases without noise | .85 to 1.12 of the ratio that this implies. The cases have .90 to 1.00 |
+
+The other changes of tests since b20ce847 add cases, follow a renaming or a format's number, or are as strict. The acceptance test's expected failure passes with its assertion unchanged, and another configuration took its place.
+The golden model hash was recorded anew once more.

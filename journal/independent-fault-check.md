@@ -452,8 +452,7 @@ Most faults hit while a process is blocked at one of the 22 protocol steps, whic
 | Architecture | Idling | No version follows the third validation round, and a restarted site causes one although the idle leader has crashed |
 | Operations | A change takes effect once | The count of `retrain` requests is between the acknowledged and the attempted ones |
 
-Not judged: that a version's values follow from its updates, for which the check only requires `mtfed audit` to pass; patient data hidden in numbers or bytes; privacy budgets, tags,
-migrations, revocations, restores and rotations; full, slow and corrupt disks; clock jumps; 5 replicas; `40m` and shaped links.
+[The final runs](#the-final-source-of-050) added further rules, and list what is still not judged.
 
 **The judge can fail.** `judge --forgeries` makes 23 edits to a record, at least one for each kind of promise, and it reported all 23 in run 24's. The episode `majority-rollback` plants a real
 violation, by a fault outside the model: it rolls back all three disks. With 6 sites, the judge reported the three lost versions under P1 and P3, their 17 acknowledgements under P2, and their answers under P6.
@@ -513,3 +512,42 @@ Seen and left:
 - In run 28, replicas logged ten tracebacks of uvloop's TLS protocol about a closed transport. The judge counts those as violations of health, but that run ended before they were recorded.
 - A halted cluster's `mtfed status` takes 16 to 18 s, because it retries before it prints the replicas' messages.
 - A leader that is cut off logs three warnings a second, and tried to advance its round for at least 7 s after it had resigned.
+
+## The final source of 0.5.0
+
+Another model that had written none of the product compared the manual with the rules above. Most of the release's new features had no rule, and the workload did not use them.
+
+### Added workload and rules
+
+The cohort now also has a multiclass, an ordinal and a time-to-event task, one with random labels, and held-out subjects. Every fourth site has ε = 8: the first for one cycle, and the others for the whole run.
+The observer moves a tag and evaluates it every 30 s, and rebuilds every version from the served steps with the product's codec. One site runs `mtfed serve --tag`, and a client scores two patients every second.
+
+| Promise | Fault or step | What the judge requires |
+|---|---|---|
+| P4, with masks and budgets | 3 of a task's 7 sites crash after their assignment: in the first cycle, in a challenger's training, and from a finishing round to the cycle's end | The head turns stale. Every stale head is bit-identical to its parent's, in the served model and in the challenger |
+| Promotion | Each cycle's end, under whichever fault is running | Encoder and heads stay while a challenger exists. A promotion has the challenger's encoder and all of its heads, and a discard has the earlier model hash. Nothing else changes a model after its cycle |
+| Finishing rounds | | They leave the encoder unchanged. A completed head is `no_evidence` exactly if it is constant |
+| Withheld labels | A running site's labels are inverted, it and the leader crash, and the labels are corrected | Its updates lack that task, `mtfed status` names it, the quorum stays, and it resumes. No other site withholds a task |
+| Revised data | All sites change a task's labels while the idle leader is down | A cycle with the reason `shift` starts, without a command |
+| `revoke --forget` | The leader crashes during that cycle, and the site enrolls again afterwards | The challenger starts from version 0's encoder, has no update of the site, and is promoted with `is_forgetting`. Every status until then says so. The command lists the tag |
+| Inclusion proofs | Six sites run `site audit` | The check's own code follows each Merkle path to the signed header, and the entry equals the manifest's. The audit reports exactly the updates that a copy of the site sent |
+| Budgets | Crashes and copies of those sites | Each applied update pays for its own part of the total. The check's own conversion of the total stays within ε. Every count has noise |
+| Evaluation and tags | | Each acknowledged evaluation is in a manifest, for a tagged version, and has only tasks with their quorum. Every replica has the tag's last move |
+| Serving | The site and the cluster fail | No request fails after the first answer. Versions are tagged ones and never fall, and one model gives one prediction, with its manifest's marks |
+| Task types | | Each has all of its outputs. Classes add up to 1, and the risk rises with the horizon |
+| Admission control | All replicas run for a fifth of the time, and get 600 new connections, 200 at once | Each request is answered, versions continue, and no round is refused |
+
+`judge --forgeries` now makes 49 edits. A round with an evaluation is exempt from the outage's 15 s, because its sites read all of their events again.
+
+Not judged: that a version's values follow from its updates, for which the check only requires `mtfed audit` to pass; that a promotion is the better choice, or that the noise has its stated size; patient data hidden in numbers or bytes;
+migrations, restores, rotations, accounts, approvals and adapted heads; the limit of 200 requests a second; full, slow and corrupt disks; clock jumps; 5 replicas; `40m` and shaped links. An early promotion has a rule, but no run had one.
+
+### Found: a site with a task of several outputs never reported a revision
+
+In run 34, nine of 12 sites added one standard deviation to a regression's labels, and the federation idled on for the nine minutes until the run was ended. A site stores its baselines by output, such as `stay_level/0`, but the file's type allowed only
+task names. Every read therefore failed, counted as a corrupt file, and took new baselines from the current data. So corrected labels started no cycle, for any task of such a site. By reading, `data remove` skipped that file too.
+The in-process federation keeps its baselines in memory, and runs 32 and 33 had revised only a site without such a task.
+
+Since 36a4e26a the type allows outputs, and every state file is decoded before it is written. The same seed then started the cycle after 7.8 s.
+
+Two rules of the judge were wrong at first. It required every site's audit to pass, although an audit must report the updates of a copy. And a revision right after a cycle fell into a cycle that a `return` had started, so the episode now waits until the federation idles.
