@@ -430,7 +430,10 @@ class Judge:
                 )
 
     def _judge_outage(self, interval: Event, times: dict[int, float]) -> None:
-        """The first version can be that of a sealed round, so the limit applies to the next two as well."""
+        """The first version can be that of a sealed round, so the limit applies to the next two as well.
+
+        It does not apply to a round with an evaluation, whose sites read all of their events again.
+        """
         start, subject = interval["start"], interval["description"]
         gaps = [later - earlier for earlier, later in itertools.pairwise([start, *list(times.values())[:3]])]
         earlier_times = sorted(time for time in self.version_times.values() if time <= start)[-2:]
@@ -440,7 +443,7 @@ class Judge:
         )
         self.require(len(gaps) >= 2, "progress", f"{len(gaps)} versions after the {subject}")
         for version, gap in zip(times, gaps, strict=False):
-            if not self.versions[version]["manifest"]["evaluation"]:  # Its sites read all their events again.
+            if not (version in self.versions and self.versions[version]["manifest"]["evaluation"]):
                 self.require(gap <= OUTAGE_LIMIT_SECONDS, "outage time", self.notes[-1])
         refusals = self.list_refusals_within(interval)
         self.require(not refusals, "regions", f"the {subject} refused a round: {refusals}")
