@@ -76,6 +76,8 @@ derives each retrained head's state from its parent's. It is as strict as before
 
 ## The final source of 0.5.0
 
+All 120 cases ran once at f01cf736, on an overloaded machine. **115 hold unchanged, 4 hold as adapted copies, and 1 no longer fits.** They are [the same five](#after-idling-and-the-worker-processes), for the same reasons. The controls were not run.
+
 ### Relaxed tests
 
 A model that had written none of these changes ran each test with its former limits.
@@ -89,3 +91,4 @@ A model that had written none of these changes ran each test with its former lim
 
 The other changes of tests since b20ce847 add cases, follow a renaming or a format's number, or are as strict. The acceptance test's expected failure passes with its assertion unchanged, and another configuration took its place.
 The golden model hash was recorded anew once more.
+The tests of released builds now wait 900 s for those to compile their kernels, and assert the same.

@@ -542,6 +542,31 @@ The observer moves a tag and evaluates it every 30 s, and rebuilds every version
 Not judged: that a version's values follow from its updates, for which the check only requires `mtfed audit` to pass; that a promotion is the better choice, or that the noise has its stated size; patient data hidden in numbers or bytes;
 migrations, restores, rotations, accounts, approvals and adapted heads; the limit of 200 requests a second; full, slow and corrupt disks; clock jumps; 5 replicas; `40m` and shaped links. An early promotion has a rule, but no run had one.
 
+### The question for separate machines, again
+
+Do these promises hold at 240 sites when a power loss drops unsynced writes? The relay, the rounds' state machine and the learning had changed since run 29, and no power loss had met a budget, a tag or an evaluation.
+
+### Results of the final runs
+
+| Run | Commit | Machines | Sites | Faults | Versions | Listed updates | Refused rounds | Violations of P1 to P6 | Of other rules |
+|---|---|---|---|---|---|---|---|---|---|
+| 32 | Before e30eae1a | 1 | 12 | 10 episodes | 140 | 1,522 | 2 | 0 | 0 |
+| 33 | e30eae1a | 1 | 12 | All 32 episodes | 354 | 3,767 | 2 | 0 | 0 |
+| 34 | 222eec16 | 1 | 12 | Ended in its first episode | 31 | | | Not judged | The missed revision |
+| 35 | 36a4e26a | 1 | 12 | 11 episodes, with run 34's seed | 266 | 2,873 | 1 | 0 | 0 |
+| 36 | 8e521b1e | 1 | 12 | The first 19 episodes | 187 | 2,028 | 2 | 0 | 0 |
+| 37 | 88804c2d | 10 | 240 | 3 outages; power losses | 139 | 30,544 | 1 | 0 | One false alarm of the label check |
+
+The runs on one machine took 2 local steps. Run 36 shared its 32 cores with 90 to 170 runnable processes, and was killed for lack of time. Its replicas and sites were then restarted to record the final state. The first such restart gave all replicas one
+port, and those exits were removed from the record. The judge reported all 49 edits of the records of runs 32 and 36. Run 36 predates changes of the heads' adaptation and of the trust radius, and both final runs predate 5d4109f7, which concerns a cycle of an earlier release.
+
+In run 37, 60 sites had a budget. All replicas lost power five times: once with all sites, once with one replica drained, and once with an old disk while another replica stayed down for 30 s. One more replica returned empty.
+Its only refusal followed the power loss of all sites. After a partition, a power loss and a pause of a region with its replica, the longest waits for a version were 10.4, 6.5 and 9.4 s, with no refusal; each outage counts from the replica's last answer to the observer.
+The seven outages on one machine took at most 13.0 s. Run 37 had no promotion, serving, edited labels or revocation; the others had seven promotions, four of them after `--forget`.
+
+**A correct site withheld a task in run 37**, one of 1,663 pairs of a site and a task. It had a budget spread over 2,000 updates, and 27%, 33% and 40% of its labels in the task's three classes. The alarm began 45 s after its restart, which
+discards its noisy evidence, and lasted for the remaining 110 s. That fits a test at 99.9% that is repeated in every round, but the site's explanation was not kept. The judge allows no false alarm, and that rule stays, so it fails this record.
+
 ### Found: a site with a task of several outputs never reported a revision
 
 In run 34, nine of 12 sites added one standard deviation to a regression's labels, and the federation idled on for the nine minutes until the run was ended. A site stores its baselines by output, such as `stay_level/0`, but the file's type allowed only
