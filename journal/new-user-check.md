@@ -151,10 +151,10 @@ A 0.4.3 federation of 6 sites was upgraded by `benchmarks.upgrade`. Two of its t
 | Upgraded at | The unfinished cycle | Before | After a further cycle |
 |---|---|---|---|
 | Version 14; 15 | Continues | .782; .786 | .737; .733. Both small tasks ended `no_evidence` |
-| Version 17 | Is replaced by a challenger (chosen) | .777 | .777 |
-| Version 6 | The same | .764 | .764 |
-| Version 40; 43, converged | | .781; .787 | .781; .786 |
+| Version 6 | Is replaced by a challenger (chosen) | .764 | .764 |
+| Version 17; 40; 43, converged | | .777; .781; .787 | .777; .781; .786 |
 
-The continued cycle had trained no linear path, so only about 15 validation subjects judged those heads. With a challenger, no head falls.
+The continued cycle had trained no linear path, so only about 15 validation subjects judged those heads. With a challenger, no head fell by more than .001.
+The challenger was not measured late in a cycle: in two attempts, the earlier release finished its cycle before it was stopped.
 **The challenger was discarded in every one of these runs**, also against the model of version 6, which therefore stays about .02 below a converged one. On this cohort a task's gain has a standard error of 2 to 25%, or is unknown.
 In process, with linear data, the challenger was promoted after upgrades at versions 2 and 3.
