@@ -38,7 +38,7 @@ The lender is the task with the largest absolute affinity among those with four 
 | 16 outcomes without a signal in the same federations: heads with evidence | 0 | 1 |
 | 120 outcomes with about 50 positives and a U-shaped risk: heads with `no_evidence` | 7 | 2 of those 7 |
 
-The first two rows also required an affinity above 0.1. The run with 50,000 codes was not repeated for this entry.
+The first two rows also required an affinity above 0.1. In a [repeat](where-the-time-goes.md#10-million-stays-again) of the run with 50,000 codes, the task kept an AUROC of .687.
 
 With all changes, no task of `natural-12-dev` moved by more than .001 of AUROC or R² in two paired runs.
 

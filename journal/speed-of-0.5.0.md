@@ -57,3 +57,8 @@ They are of earlier commits, and were not measured again.
 | `site monitor`, and a federated evaluation, at 20 million events | 70 s and 2 GB; 12 s |
 | Scored rows a second from the feature cache, on one thread and on eight | 33,000; 137,000 to 155,000 |
 | Label derivation for 200,000 stays | 0.4 GB |
+
+## A comparison without a result
+
+Three alternating runs of 0.4.3 and fdf1bb47, with 24 real sites on the reference machine, all exceeded the 395 s that they were given for set-up, training and scoring, and printed nothing.
+The [pairs with 240 sites](where-the-time-goes.md#real-sites) take their place.
