@@ -328,6 +328,381 @@ def test_a_real_result_at_midnight_is_corrected(append_rows, directory):
     assert read_values(directory) == [(1, 75)] * 23 + [(1, 80)]
 
 
+@pytest.mark.parametrize("is_label", [False, True])
+def test_a_missed_export_is_reported_and_can_be_imported_in_order(append_rows, directory, tmp_path, is_label):
+    def append_export(name, value, modification_time):
+        header = "subject_id,prediction_time,label\n" if is_label else HEADER
+        (path := tmp_path / name).write_text(
+            f"{header}1,2024-01-01 08:00,{'' if is_label else 'K,'}{value}\n"
+        )
+        os.utime(path, (modification_time, modification_time))
+        labels, options = [LabelSource(path, "death")] * is_label, ImportOptions(is_append=True)
+        return import_csv([path] * (not is_label), directory, labels=labels, options=options).warnings
+
+    append_rows("1,,AGE,60")
+    assert not append_export("tuesday.csv", 1, 4e9)
+    files = read_files(directory)
+    with pytest.raises(DataError, match=r"monday.csv, line 2 changes .* earlier .* --export-order older"):
+        append_export("monday.csv", 0, 3.9e9)
+    assert read_files(directory) == files
+    undo_batch(directory)
+    assert not append_export("monday.csv", 0, 3.9e9) + append_export("tuesday.csv", 1, 4e9)
+    assert (1, 1) in (read_labels if is_label else read_values)(directory)
+
+
+def test_offsets_are_not_added_to_times_of_an_unknown_zone(append_rows, directory):
+    columns = {"subject_id": [1], "time": [datetime(2024, 1, 1, 8)], "code": ["K"]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us"), **columns)
+    with pytest.raises(DataError, match=r"has none.* times_in_utc = true .* metadata/rules.toml"):
+        append_rows("1,2024-01-02 09:00+08:00,K,4")
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": 28800}')
+    append_rows("1,2024-01-02 09:00+08:00,K,4")
+    assert pl.read_parquet(directory / "data")["time"].dt.hour().to_list() == [8, 1]
+
+
+def test_label_files_that_differ_after_a_dot_are_not_one_task(append_rows, directory, tmp_path):
+    def append_labels(name):
+        (tmp_path / name).write_text("subject_id,prediction_time,label\n1,2024-01-02 08:00,1")
+        sources, options = [LabelSource(tmp_path / name)], ImportOptions(is_append=True)
+        return list(import_csv([], directory, labels=sources, options=options).tasks)
+
+    append_rows("1,,K,4", "1,2024-01-02 08:00,0")
+    assert append_labels("stay.30d.csv") + append_labels("stay.365d.CSV") == ["stay.30d", "stay.365d"]
+    with pytest.raises(DataError, match=r"'death' or of a new task 'death.30d'; pass --labels TASK=FILE"):
+        append_labels("death.30d.csv")
+
+
+@pytest.mark.parametrize("rename_count", range(4))
+def test_the_next_import_completes_a_killed_first_one(append_rows, directory, tmp_path, rename_count):
+    program = f"""
+import itertools, os, sys
+from mtfed.cli.main import main
+counter = itertools.count()
+def kill_at_rename(event, arguments):
+    if event == "os.rename" and ".pyc" not in str(arguments[1]) and next(counter) == {rename_count}:
+        os.kill(os.getpid(), 9)
+sys.addaudithook(kill_at_rename)
+main()
+"""
+    (tmp_path / "events.csv").write_text(HEADER + "A1,2024-01-01 08:00,K,4")
+    (tmp_path / "death.csv").write_text("subject_id,prediction_time,label\nA1,2024-01-02 08:00,1")
+    arguments = ["data", "import", "events.csv", "--labels", "death.csv", "--output-directory", directory]
+    status = subprocess.run([sys.executable, "-c", program, *arguments], cwd=tmp_path).returncode
+    append_rows("A1,2024-01-01 08:00,K,4", "A1,2024-01-02 08:00,1")
+    assert status == -signal.SIGKILL
+    assert [len(read_values(directory)), len(read_labels(directory))] == [1, 1]
+    assert read_original_identifiers(directory)["original_subject_id"].to_list() == ["A1"]
+
+
+def test_a_failed_write_names_the_file_and_changes_nothing(append_rows, directory, tmp_path):
+    append_rows("1,,K,4")
+    files, path = read_files(directory), tmp_path / "today.csv"
+    path.write_text(HEADER + "".join(f"{index},,K,{index}\n" for index in range(50_000)))
+    result = run_import_command(directory, path, prefix=["sh", "-c", 'ulimit -f 128; exec "$@"', "sh"])
+    assert (result.returncode, len(result.stderr.splitlines())) == (1, 1), result.stderr
+    assert "cannot write" in result.stderr
+    assert read_files(directory) == files
+
+
+def test_a_repeated_export_does_not_undo_a_file_of_corrections(append_rows, directory):
+    export = "1,2024-01-01 08:00,K,50\n2,2024-01-01 23:00,K,4"
+    append_rows(export)
+    append_rows("1,2024-01-01 08:00,K,5")
+    assert "a later import has corrected" in str(append_rows(export).files[-1].diagnostics)
+    assert read_values(directory) == [(1, 5), (2, 4)]
+
+
+def test_milliliters_are_not_appended_to_stored_liters(append_rows, directory, tmp_path):
+    append_rows("1,,URINE,1.5 L")
+    with pytest.raises(DataError, match=r"'mL' .* '1.5 L'.* an empty unit"):
+        append_rows("2,,URINE,500 mL")
+    (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,,URINE,1000\nURINE,mL,URINE,1")
+    append_rows("2,,URINE,500 mL", mapping_path=tmp_path / "mapping.csv")
+    assert CohortReader(directory).read_events()["numeric_value"].to_list() == [1500, 500]
+
+
+def test_a_stored_code_with_a_trailing_space_is_corrected(append_rows, directory):
+    columns = {"subject_id": [1], "time": [datetime(2024, 1, 1, 8)], "code": ["K "], "numeric_value": [50.0]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us"), **columns)
+    append_rows("1,2024-01-01 08:00,K ,5")
+    assert read_values(directory) == [(1, 5)]
+
+
+def test_added_results_of_one_date_do_not_replace_each_other(append_rows, directory):
+    for value in (4, 5, 5):
+        append_rows(f"1,2024-01-01,K,{value}", dated_results="add")
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_stored_text_that_ends_in_liters_refuses_no_append(append_rows, directory):
+    append_rows("1,2024-01-01 08:10,URINE,300,mL\n2,2024-01-01 09:20,URINE,about 2 L,")
+    append_rows("3,2024-01-02 08:10,URINE,400,mL")
+    assert read_values(directory) == [(1, 300), (2, None), (3, 400)]
+
+
+def test_a_correction_may_have_another_spelling_of_the_code(append_rows, directory):
+    append_rows("1,2024-01-01 08:10,LAB//POTASSIUM,8,mmol/L")
+    append_rows("1,2024-01-01 08:10,LAB/Potassium,4,mmol/L")
+    assert read_values(directory) == [(1, 4)]
+
+
+@pytest.mark.parametrize(
+    ("stored", "new", "expected"), [(["A_G,8,mmol/L"], "A/G,4,%", [4, 8]), (["Co,8", "CO,5"], "CO,4", [4, 8])]
+)
+def test_spellings_that_are_two_measurements_do_not_correct_each_other(
+    append_rows, directory, stored, new, expected
+):
+    append_rows("\n".join(f"1,2024-01-01 08:10,{cells}" for cells in stored))
+    append_rows(f"1,2024-01-01 08:10,{new}")
+    assert read_values(directory) == [(1, value) for value in expected]
+
+
+def test_an_export_that_ends_within_a_row_replaces_nothing(append_rows, directory):
+    export = "\n".join(f"{subject},2024-01-01 08:10,SODIUM,139,mmol/L" for subject in range(20))
+    append_rows(export + "\n(20 rows)")
+    with pytest.raises(DataError, match=r"line 21 .* truncated"):
+        append_rows(export.removesuffix("9,mmol/L"))
+    append_rows(export.removesuffix(",mmol/L") + "\n")
+    assert read_values(directory) == [(subject, 139) for subject in range(20)]
+
+
+def test_an_export_that_ends_within_its_last_column_replaces_nothing(tmp_path, directory):
+    export = "subject_id,time,code,numeric_value\n1,2024-01-01 08:10,SODIUM,139\n"
+    for text in (export, export[:-2]):
+        (path := tmp_path / "events.csv").write_text(text)
+        with contextlib.suppress(DataError):
+            import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert read_values(directory) == [(1, 139)]
+
+
+@pytest.mark.parametrize("old_date", ["1995-03-04", "1915-03-04", "1900-01-01", ""])
+def test_a_corrected_birth_replaces_the_stored_one(append_rows, directory, old_date):
+    append_rows(f"1,{old_date},MEDS_BIRTH,\n2,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+    append_rows("1,1959-03-04,MEDS_BIRTH,\n1,2024-01-01 09:00,K,4")
+    births = CohortReader(directory).read_events().filter(code="MEDS_BIRTH")
+    assert births.select("subject_id", pl.col("time").dt.year()).rows() == [(1, 1959), (2, 1995)]
+
+
+def test_an_unknown_or_outdated_birth_replaces_none(append_rows, directory):
+    for text in ("1995-03-04", "1959-03-04", "1900-01-01", ""):
+        append_rows(f"1,{text},MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+    assert CohortReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].max() == datetime(
+        1959, 3, 4
+    )
+    assert append_rows("1,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4").event_changes.added_row_count == 0
+
+
+@pytest.mark.parametrize("has_split_file", [False, True])
+def test_new_subjects_also_validate_beside_a_tuning_split(append_rows, directory, has_split_file):
+    splits = pl.DataFrame({"subject_id": [0, 1, 2], "split": ["train", "tuning", "held_out"]})
+    for subject, split in splits.rows():
+        columns = {"subject_id": [subject], "time": [datetime(2024, 1, 1, 8)], "code": ["K"]}
+        write_table(
+            directory / "data" / ("" if has_split_file else split) / f"{subject}.parquet",
+            pl.DataFrame(columns),
+        )
+    if has_split_file:
+        write_table(directory / "metadata/subject_splits.parquet", splits)
+    for subjects in (range(500), range(400, 1000)):
+        append_rows("\n".join(f"{subject},2024-01-02 08:00,K,4" for subject in subjects))
+    stored = MedsReader(directory).read_splits().sort("subject_id")
+    assert stored[:3].equals(splits)
+    assert stored[3:].filter(split="tuning").height == pytest.approx(100, abs=30)
+
+
+def test_an_appended_mapping_keeps_the_other_stored_lines(append_rows, directory, tmp_path):
+    path = tmp_path / "mapping.csv"
+    path.write_text("Local Code;code;factor;note\nLAC;LACTATE;0,111;from mg/dL\nOLD;;;\nCREA;CREATININE;2;\n")
+    append_rows("1,,LAC,1000\n1,,OLD,1\n1,,CREA,5\n1,,HR,80,/min", mapping_path=path)
+    path.write_text("local_code,unit,code,factor\nHR,/min,HR,1\nHR,Hz,HR,60\nCREA,,CREATININE,0.2\n")
+    summary = append_rows("2,,HR,1.5,Hz", mapping_path=path)
+    events = CohortReader(directory).read_events().select("code", "numeric_value").rows()
+    assert events == [("LACTATE", 111), ("CREATININE", 1), ("HR", 80), ("HR", 90)]
+    assert "from mg/dL" in (directory / "metadata/code_mapping.csv").read_text()
+    assert "keeps 2 lines" in summary.warnings[0]
+
+    fingerprint = compute_fingerprint(directory)
+    append_rows("2,,HR,1.5,Hz", mapping_path=path)
+    assert compute_fingerprint(directory) == fingerprint
+
+
+def test_a_repeated_mapping_does_not_undo_an_edit(append_rows, directory, tmp_path):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    path.write_text("local_code,code,factor\nCREA,CREATININE,\n")
+    append_rows("1,,CREA,88", mapping_path=path)
+    stored_path.write_text(edited := "local_code,code,factor\nCREA,CREATININE,0.0113\n")
+    with contextlib.suppress(DataError):
+        append_rows("2,,CREA,90", mapping_path=path)
+    assert stored_path.read_text() == edited
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "cut_length"),
+    [
+        ("subject_id,time,code,numeric_value", "{0},2024-01-15 08:10,NA,{0}", 1),
+        ("subject_id,time,K,NA_SERUM", "{0},2024-01-15 08:10,4,{0}", 2),
+        ("subject_id,code,numeric_value,time", "{0},NA,140,2024-01-15 08:10", 6),
+        ("time,code,numeric_value,subject_id", "2024-01-15 08:10,NA,140,{0}", 1),
+    ],
+)
+def test_a_first_export_that_ends_within_its_last_cell_is_refused(
+    tmp_path, directory, header, row, cut_length
+):
+    text, options = "\n".join([header, *map(row.format, range(125, 140))]), ImportOptions(is_wide=True)
+    (path := tmp_path / "events.csv").write_text(text[:-cut_length])
+    with pytest.raises(DataError, match=r"line 16 .* looks truncated"):
+        import_csv([path], directory, options=options)
+    path.write_text(text)
+    assert import_csv([path], directory, options=options).subject_count == 15
+
+
+def test_a_cut_label_replaces_nothing(append_rows, directory):
+    append_rows("1,,K,4", "1,2024-01-01,139")
+    with pytest.raises(DataError, match="ends in '13', but 139 is stored"):
+        append_rows("", "1,2024-01-01,13")
+    for text, label in (("13\n", 13), ("14", 14)):
+        append_rows("", f"1,2024-01-01,{text}")
+        assert read_labels(directory, "regression") == [(1, label)]
+
+
+def test_a_birth_under_a_local_code_is_corrected(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH")
+    for text in ("1984-03-05", "05-MAR-24"):
+        append_rows(f"1,{text},DOB,\n1,2020-01-01 08:00,K,4", mapping_path=path)
+    assert CohortReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].dt.year().to_list() == [
+        1924
+    ]
+
+
+@pytest.mark.parametrize("year", [1940, 1998])
+def test_a_birth_on_the_epoch_replaces_none(append_rows, directory, year):
+    append_rows(f"1,{year}-03-05,MEDS_BIRTH,")
+    append_rows("1,1970-01-01,MEDS_BIRTH,\n2,1970-01-01,MEDS_BIRTH,")
+    assert CohortReader(directory).read_events()["time"].dt.year().to_list() == [year, 1970]
+
+
+def test_an_appended_mapping_keeps_the_line_of_another_letter_case(append_rows, directory, tmp_path):
+    for code, name in (("Co", "COBALT"), ("CO", "CARDIAC_OUTPUT")):
+        (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{code},{name}\n")
+        append_rows(f"{len(name)},,{code},5", mapping_path=path)
+    assert CohortReader(directory).read_events()["code"].to_list() == ["COBALT", "CARDIAC_OUTPUT"]
+
+
+def test_an_appended_mapping_corrects_a_line_in_another_letter_case(append_rows, directory, tmp_path):
+    for line in ("eye,GCS_EYES", "EYE,GCS_EYE"):
+        (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{line}\n")
+        append_rows("1,,Eye,4", mapping_path=path)
+    assert CohortReader(directory).read_events()["code"].to_list() == ["GCS_EYE"]
+
+
+def test_a_mapping_replaces_an_invalid_stored_one(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,code\nK,POTASSIUM\n")
+    append_rows("1,,K,4")
+    (directory / "metadata/code_mapping.csv").write_text(invalid := "local_code,code,factor\nK,K,#N/A\n")
+    with contextlib.suppress(DataError):
+        append_rows("2,,K,4", mapping_path=path)
+    assert (directory / "metadata/code_mapping.csv").read_text() == path.read_text()
+    assert (directory / "metadata/code_mapping.invalid.csv").read_text() == invalid
+
+
+def test_a_copied_mapping_is_no_edit(append_rows, directory, tmp_path):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    path.write_text("local_code,code\nK,KALIUM\n")
+    append_rows("1,,K,4", mapping_path=path)
+    path.write_text("local_code,code\nK,POTASSIUM\n")
+    os.utime(stored_path, ns=(path.stat().st_mtime_ns + 10**9,) * 2)
+    with contextlib.suppress(DataError):
+        append_rows("2,,K,4", mapping_path=path)
+    assert stored_path.read_text() == path.read_text()
+
+
+@pytest.mark.parametrize("edited_line", ["CREA,CREATININE\n", "CREA,CREAT\n", ""])
+@pytest.mark.parametrize("added_line", ["", "NA,SODIUM\n"])
+def test_a_rewritten_mapping_does_not_undo_an_edit(append_rows, directory, tmp_path, edited_line, added_line):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    header = "local_code,code\nK,POTASSIUM\n"
+
+    def append_mapping(lines):
+        path.write_text(header + lines)
+        append_rows("1,,CREA,88", mapping_path=path)
+
+    append_mapping("CREA,CREATININE\n")
+    append_mapping("CREA,LACTATE\n")
+    stored_path.write_text(header + edited_line)
+    with contextlib.suppress(DataError):
+        append_mapping("CREA,LACTATE\n" + added_line)
+    assert stored_path.read_text() == header + edited_line
+    append_mapping(edited_line + added_line)
+    append_mapping("CREA,CR\n" + added_line)
+    assert stored_path.read_text() == path.read_text()
+
+
+@pytest.mark.parametrize("hours", [8, -8])
+def test_a_date_from_before_the_stated_offset_is_corrected(append_rows, directory, hours):
+    options = {"dated_results": "replace", "prediction_date": "end"}
+    append_rows(
+        "1,2024-01-05 08:00Z,HR,80\n1,2024-01-05,K,50\n1,2024-01-05,NA,140\n", "1,2024-01-05,0", **options
+    )
+    (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {3600 * hours}}}')
+    append_rows("1,2024-01-05,K,5\n1,2024-01-05,NA,140\n", "1,2024-01-05,1", **options)
+    assert (read_values(directory), read_labels(directory)) == ([(1, 5), (1, 80), (1, 140)], [(1, 1)])
+
+
+def test_a_date_column_ends_at_the_stated_offset(directory):
+    write_stored_table(
+        directory / "data/0.parquet", pa.date32(), subject_id=[1], time=[date(2024, 1, 5)], code=["K"]
+    )
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
+    assert CohortReader(directory).read_events()["time"].to_list() == [
+        datetime(2024, 1, 6, 7, 59, 59, 999_999)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("time", "time_unit", "verified"), [("2024-01-05 00:00", None, "times"), ("1", "days", "")]
+)
+def test_a_result_at_a_literal_midnight_is_corrected_although_dated_ones_are_added(
+    append_rows, directory, tmp_path, time, time_unit, verified
+):
+    (path := tmp_path / "mapping.csv").write_text(f"local_code,code,verified\nK,K,{verified}\n")
+    for value in (50, 5):
+        append_rows(f"1,{time},K,{value}\n", mapping_path=path, time_unit=time_unit, dated_results="add")
+    assert read_values(directory) == [(1, 5)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a second result of one time equals a correction"
+)
+def test_a_second_result_of_one_time_in_a_later_export_is_kept(append_rows, directory):
+    for value in (4, 5):
+        append_rows(f"1,2024-01-01 08:00,K,{value}")
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a cut number equals a result in the code's range"
+)
+def test_a_first_export_does_not_store_a_plausible_cut_number(tmp_path, directory):
+    rows = (f"{subject},2024-01-01 08:10,CRP,{10 * subject + 5}" for subject in range(14))
+    (path := tmp_path / "events.csv").write_text(
+        "\n".join(["subject_id,time,code,numeric_value", *rows])[:-1]
+    )
+    with contextlib.suppress(DataError):
+        import_csv([path], directory)
+        assert read_values(directory)[-1] == (13, 135)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a correction of 720 to 72 equals a cut number")
+def test_a_correction_without_a_final_line_break_may_start_the_stored_number(tmp_path, directory):
+    for value in (720, 72):
+        (path := tmp_path / "events.csv").write_text(f"subject_id,time,code,numeric_value\n1,,WEIGHT,{value}")
+        with contextlib.suppress(DataError):
+            import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert read_values(directory) == [(1, 72)]
+
+
 def test_a_second_result_of_a_date_that_a_database_wrote_as_midnight_needs_an_option(append_rows, directory):
     append_rows("1,2024-01-05 00:00:00,K,4\n")
     with pytest.raises(DataError, match="--dated-results add"):
@@ -349,6 +724,27 @@ def test_a_repeated_export_undoes_no_correction_whatever_its_modification_time(d
     with contextlib.suppress(DataError):
         append_export(directory, first_rows, modification_time)
     assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="it equals a newer export that was copied first"
+)
+def test_a_missed_export_with_later_events_undoes_no_correction(directory):
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-01-01 08:00,K,50,\n1,2024-01-02 08:00,K,4,\n", 1000)
+    assert (1, 5) in read_values(directory)
+
+
+@pytest.mark.xfail(strict=True, reason="later events overrule an earlier modification time")
+def test_a_missed_export_does_not_undo_a_file_of_only_corrections(directory):
+    append_export(directory, rows := "1,2024-01-01 08:00,K,50,\n1,2024-01-01 09:00,K,3,\n", 1000)
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 3000)
+    with pytest.raises(DataError, match="--export-order older"):
+        append_export(directory, rows + "1,2024-01-02 08:00,K,4,\n", 2000)
+    append_export(directory, "1,2024-01-03 08:00,K,60,\n", 5000)
+    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000)
+    assert read_values(directory) == [(1, 3), (1, 5), (1, 6), (1, 7)]
 
 
 def test_a_dated_correction_replaces_another_tools_summer_midnight_in_utc(append_rows, directory):
