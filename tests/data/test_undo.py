@@ -22,6 +22,7 @@ from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.importing.undo import undo_batch
 from mtfed.data.meds.directory import list_event_files
 from mtfed.data.meds.identifiers import map_identifier
+from mtfed.data.rules.records import RULES_FILE, read_rules
 from mtfed.data.store import batch_writer, shards
 from mtfed.model.training import revisions
 from mtfed.protocol.errors import DataError
@@ -209,6 +210,42 @@ def test_a_kill_leaves_the_old_or_the_new_data(append_rows, directory, tmp_path,
             state[ERASED_SUBJECTS_FILE] = len(json.loads(state[ERASED_SUBJECTS_FILE])["entries"])
     assert old_state != new_state and len(states) > 3
     assert [state for state, _ in itertools.groupby(states)] == [old_state, new_state]
+
+
+def test_repeating_a_killed_undo_removes_no_second_import(append_rows, directory, tmp_path):
+    append_rows(FIRST_EVENTS, FIRST_LABELS)
+    append_rows(SECOND_EVENTS, SECOND_LABELS)
+    expected = read_contents(directory)
+    append_rows("P-1,2024-01-03 08:10,HR,50\n")
+    command = [sys.executable, "-c", KILLING_PROGRAM, directory, "3", "data", "undo", "DIRECTORY"]
+    subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    *paths, _ = (tmp_path / f"killed_{index}" for index in range(len(list(tmp_path.glob("killed_*")))))
+    for path in paths:
+        list_event_files(path)  # A running site may complete the update first.
+        assert (undo_batch(path).batch_number, read_contents(path)) == (3, expected)
+    assert len(paths) > 3 and undo_batch(paths[-1]).batch_number == 2
+
+
+@pytest.mark.parametrize("name", ["batches", "batches/000002"])
+def test_undo_removes_no_row_of_an_import_whose_record_is_lost(append_rows, directory, name):
+    append_rows(FIRST_EVENTS, FIRST_LABELS)
+    append_rows(SECOND_EVENTS, SECOND_LABELS)
+    shutil.rmtree(directory / name)
+    expected = pl.read_parquet(directory / "data").sort(pl.all())
+    append_rows("P-1,2024-01-03 08:10,HR,50\nP-5,2024-01-03 08:10,HR,50\n")
+    undo_batch(directory)
+    with pytest.raises(DataError, match="000002 is missing, so the last import cannot be undone"):
+        undo_batch(directory)
+    assert pl.read_parquet(directory / "data").sort(pl.all()).equals(expected)
+
+
+def test_undo_reverts_the_answers_of_its_import_in_edited_rules(append_rows, directory):
+    append_rows(FIRST_EVENTS, statuses={"P": True})
+    expected = read_rules(path := directory / RULES_FILE)
+    append_rows(SECOND_EVENTS, statuses={"P": False, "Q": False}, renames={"numeric_value": "text_value"})
+    path.write_text("# Reviewed.\n" + path.read_text())
+    undo_batch(directory)
+    assert read_rules(path) == expected
 
 
 def test_a_reader_never_sees_half_an_append(append_rows, directory, tmp_path):

@@ -18,20 +18,22 @@ _SubjectsOption = Annotated[
 
 def undo_import(directory: MedsArgument, as_json: JsonOption = False) -> None:
     """Undo the last import: remove its rows, and restore those that it replaced."""
-    from mtfed.data.importing.undo import undo_batch
+    from mtfed.data.importing.undo import UndoSummary, undo_batch
 
-    summary = undo_batch(directory)
-    refresh_derived_labels(directory)
-    for warning in summary.warnings:
-        print_warning(warning)
-    if as_json:
-        print_json(summary)
-        return
-    print_line(
-        f"Undid import {summary.batch_number} of {summary.imported_at:%Y-%m-%d %H:%M} UTC "
-        f"({', '.join(summary.paths) or 'no file'}): removed {summary.removed_row_count:,} rows, and "
-        f"restored {summary.restored_row_count:,}."
-    )
+    def report_summary(summary: UndoSummary) -> None:
+        refresh_derived_labels(directory)
+        for warning in summary.warnings:
+            print_warning(warning)
+        if as_json:
+            print_json(summary)
+            return
+        print_line(
+            f"Undid import {summary.batch_number} of {summary.imported_at:%Y-%m-%d %H:%M} UTC "
+            f"({', '.join(summary.paths) or 'no file'}): removed {summary.removed_row_count:,} rows, and "
+            f"restored {summary.restored_row_count:,}."
+        )
+
+    undo_batch(directory, report_summary)
 
 
 def remove_subjects(

@@ -35,7 +35,12 @@ from mtfed.data.sources.omop.export import iterate_omop_tables
 from mtfed.data.sources.roles import merge_header_rules
 from mtfed.data.sources.time_columns import OffsetCheck
 from mtfed.data.store.batch_writer import BatchWriter
-from mtfed.data.store.batches import BatchRecord, list_batch_numbers, read_batch_record
+from mtfed.data.store.batches import (
+    UNREPORTED_UNDO_DIRECTORY,
+    BatchRecord,
+    list_batch_numbers,
+    read_batch_record,
+)
 from mtfed.data.store.facts import select_event_time
 from mtfed.data.store.shards import Shard, ShardSet
 from mtfed.data.store.updates import Update, stage_update
@@ -77,11 +82,17 @@ def _stage_import(
 ) -> ImportSummary:
     directory = update.directory
     batches = [read_batch_record(directory, number) for number in list_batch_numbers(directory)]
-    writer = BatchWriter(update, batches[-1].number + 1 if batches else 1, report_progress)
     shards = ShardSet(update, layout.EVENTS_DIRECTORY)
+    rules = add_stated_statuses(read_directory_rules(directory), options.statuses)
+    # Rows and proposals outlive a batch's record, and `undo_batch` selects them by their number.
+    numbers = [shards.get_last_batch(), *(batch.number for batch in batches)]
+    writer = BatchWriter(
+        update, max(*numbers, 0, *(item.batch for item in rules.proposed)) + 1, report_progress
+    )
+    if update.find_file(UNREPORTED_UNDO_DIRECTORY):
+        update.remove_file(UNREPORTED_UNDO_DIRECTORY)
     stored_codes = read_stored_codes(update, shards)
     mapping, warnings = stage_mapping(writer, options.mapping_path, stored_codes)
-    rules = add_stated_statuses(read_directory_rules(directory), options.statuses)
 
     context = SourceContext(options, rules, update.scratch_directory, report_progress)
     _observe_stored_offsets(context.offsets, shards, batches, rules, directory)

@@ -11,7 +11,7 @@ from mtfed.data.meds import directory as layout
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.preparation import propose_label_codes
 from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.records import RULES_FILE, DataRules, format_rules, read_rules
+from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, format_rules, read_rules
 from mtfed.data.store.batch_writer import BatchWriter
 from mtfed.data.store.updates import Update
 from mtfed.storage.files import translate_write_errors
@@ -32,6 +32,37 @@ def add_stated_statuses(rules: DataRules, statuses: Mapping[str, bool]) -> DataR
         excluded_statuses=select_names(rules.stated.excluded_statuses, False),
     )
     return replace(rules, stated=stated)
+
+
+def revert_answers(rules: DataRules, before: DataRules, after: DataRules) -> DataRules:
+    """Revert the statuses and roles that an import changed from `before` to `after`, unless edited since."""
+    current, previous, imported = (_list_answers(item.stated) for item in (rules, before, after))
+    names = [name for name, answer in imported.items() if previous.get(name) != answer == current.get(name)]
+
+    def remove_names(statuses: Sequence[str]) -> tuple[str, ...]:
+        return tuple(status for status in statuses if status.strip().lower() not in names)
+
+    stated = replace(
+        rules.stated,
+        included_statuses=remove_names(rules.stated.included_statuses),
+        excluded_statuses=remove_names(rules.stated.excluded_statuses),
+    )
+    kept = [item for item in rules.columns if item in before.columns or item not in after.columns]
+    headers = {(item.table, frozenset(item.header)) for item in kept}
+    restored = [
+        item
+        for item in before.columns
+        if item not in after.columns and (item.table, frozenset(item.header)) not in headers
+    ]
+    columns = before.columns if rules.columns == after.columns else (*restored, *kept)
+    answers = {name: previous[name] for name in names if name in previous}
+    return add_stated_statuses(replace(rules, stated=stated, columns=columns), answers)
+
+
+def _list_answers(stated: StatedRules) -> dict[str, bool]:
+    """Return whether the rows with each stated status count."""
+    lists = ((stated.included_statuses, True), (stated.excluded_statuses, False))
+    return {name.strip().lower(): is_included for names, is_included in lists for name in names}
 
 
 def stage_rules(

@@ -23,6 +23,8 @@ RECORD_FILE = "batch.json"
 SUBJECTS_FILE = "subjects.parquet"
 ADDED_DIRECTORY = "added"
 REPLACED_DIRECTORY = "replaced"
+UNREPORTED_UNDO_DIRECTORY = f"{BATCHES_DIRECTORY}/undone"
+"""It describes an undone batch, from the commit until the command has reported it."""
 MIGRATED_BATCH_NUMBER = 0
 
 

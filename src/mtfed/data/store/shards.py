@@ -3,7 +3,7 @@
 A shard is small, so that changing one subject takes a time that does not depend on the directory's size.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -28,7 +28,9 @@ INDEX_DIRECTORY = "batches/index"
 """A cache. A shard whose size or modification time differs from its entry is read again."""
 
 _FILE_SCHEMA = pl.Schema({"name": pl.String, "size": pl.Int64, "modification_time_ns": pl.Int64})
-_CONTENT_SCHEMA = pl.Schema({"row_count": pl.Int64, "has_times": pl.Boolean, "zone": pl.String})
+_CONTENT_SCHEMA = pl.Schema(
+    {"row_count": pl.Int64, "has_times": pl.Boolean, "zone": pl.String, "last_batch": pl.Int32}
+)
 _INDEX_SCHEMA = pl.Schema({**_FILE_SCHEMA, **_CONTENT_SCHEMA, "subject_id": pl.Int64()})
 _FACT_NAMES = {"time", "local_time", "time_kind", "utc_offset_seconds"}
 _IMPLIED_LOCAL_TIME = pl.when(pl.col("time_kind").is_in([INSTANT, OFFSET, EXACT])).then(
@@ -53,6 +55,13 @@ class Shard:
 
 def get_time_column(columns: Iterable[str]) -> str:
     return "time" if "code" in columns or "prediction_time" not in columns else "prediction_time"
+
+
+def select_batch(columns: Collection[str]) -> pl.Expr:
+    """Return the batch of an imported event. Another tool's column `batch` has another meaning."""
+    if "batch" not in columns or "time_kind" not in columns:
+        return pl.lit(None, pl.Int32).alias("batch")
+    return pl.when(pl.col("time_kind").is_not_null()).then(pl.col("batch").cast(pl.Int32, strict=False))
 
 
 def read_all_columns(path: Path) -> pl.DataFrame:
@@ -160,6 +169,10 @@ class ShardSet:
             )
         )
 
+    def get_last_batch(self) -> int:
+        """Return the highest batch number of a stored event, whether or not that batch has its record."""
+        return int(self.index.select(pl.max("last_batch").fill_null(0)).item())
+
     def split_large_shards(self) -> None:
         """Split the numbered shards of an earlier release. No batch may refer to their rows."""
         next_number = self._find_last_number() + 1
@@ -242,9 +255,13 @@ class ShardSet:
         file = ParquetReader(self._update.find_file(name) or Path(name))
         if not file.row_count:
             return _INDEX_SCHEMA.to_frame()
+        names = ["time_kind", "batch"] if "time_kind" in file.column_types else []
         batches = (
-            batch.drop_nulls("subject_id").group_by("subject_id").agg(pl.max(self._time_column))
-            for batch in file.iterate_batches(["subject_id", self._time_column])
+            rows.with_columns(select_batch(rows.columns))
+            .drop_nulls("subject_id")
+            .group_by("subject_id")
+            .agg(pl.max(self._time_column, "batch"), time_kind=pl.lit(INSTANT))
+            for rows in file.iterate_batches(["subject_id", self._time_column], names)
         )
         entries = self._describe_shard(name, pl.concat(batches), file.get_zone(self._time_column))
         return entries.with_columns(row_count=pl.lit(file.row_count, pl.Int64))
@@ -262,7 +279,9 @@ class ShardSet:
         return name, status.st_size, status.st_mtime_ns
 
     def _describe_shard(self, name: str, rows: pl.DataFrame, zone: str | None) -> pl.DataFrame:
-        values = (*self._describe_file(name), rows.height, bool(rows[self._time_column].count()), zone)
+        has_times = bool(rows[self._time_column].count())
+        last_batch = rows.select(select_batch(rows.columns).max()).item()
+        values = (*self._describe_file(name), rows.height, has_times, zone, last_batch)
         entry = pl.DataFrame([(*values, 0)], _INDEX_SCHEMA, orient="row").drop("subject_id")
         return entry.join(rows.select(pl.col("subject_id").drop_nulls().unique().sort()), how="cross")
 
