@@ -3,10 +3,11 @@
 import errno
 import os
 import shutil
+from pathlib import Path
 
 import pytest
-import safetensors.torch
 
+from mtfed.codec import hash_model
 from mtfed.model.inference.export import Export, load_export, shift_head, write_export
 from mtfed.protocol.errors import MtfedError, StorageError
 from tests.learning.cohort import Cohort, create_federation
@@ -80,10 +81,19 @@ def test_a_full_disk_leaves_the_old_export_unchanged(exports, tmp_path, monkeypa
 def test_an_export_loads_while_it_is_replaced(exports, tmp_path, monkeypatch):
     write_export(tmp_path, exports[0])
 
-    def replace_and_load(path):
-        monkeypatch.undo()
-        write_export(tmp_path, exports[1])
-        return safetensors.torch.load_file(path)
+    def replace_and_read(path, read_bytes=Path.read_bytes):
+        if path.name == "model.safetensors":
+            monkeypatch.undo()
+            write_export(tmp_path, exports[1])
+        return read_bytes(path)
 
-    monkeypatch.setattr(safetensors.torch, "load_file", replace_and_load)
+    monkeypatch.setattr(Path, "read_bytes", replace_and_read)
     assert load_version(tmp_path) == exports[1].manifest.version
+
+
+def test_a_loaded_export_is_unchanged_by_a_copy_over_its_files(exports, tmp_path):
+    write_export(tmp_path, exports[0])
+    model, path = load_export(tmp_path).model, tmp_path / "model.safetensors"
+    with path.open("r+b") as file:
+        file.write(b"\x01" * path.stat().st_size)
+    assert model.linear_paths and hash_model(model) == exports[0].model_hash

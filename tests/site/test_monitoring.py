@@ -10,7 +10,7 @@ import polars as pl
 import pytest
 
 from mtfed.protocol.errors import DataError
-from mtfed.site.commands.deployment import get_export_directory
+from mtfed.site.commands.served_model import get_export_directory
 from tests.data.samples import create_labels, write_meds
 from tests.site.federation import CODES, TASKS
 from tests.site.test_export import wait_for_retention

@@ -59,7 +59,7 @@ def serve_model(
 
     from mtfed.serving.models import ExportSource, TagSource
     from mtfed.serving.server import Listener, run_server
-    from mtfed.site.commands.deployment import Deployment
+    from mtfed.site.commands.served_model import Deployment
 
     listener = Listener.from_options(listen, token_path, certificate_path)
     configure_logging()

@@ -23,7 +23,7 @@ from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.data.legacy import carry_site_rules, resolve_directory
 from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
-from mtfed.data.rules.records import RULES_FILE, DataRules
+from mtfed.data.rules.records import RULES_FILE, DataRules, MappingRecord
 from mtfed.data.rules.selection import apply_model_rules, read_directory_rules
 from mtfed.data.site_source import SiteSource
 from mtfed.protocol.base import T
@@ -58,6 +58,7 @@ def load_site_dataset(
     tasks: Mapping[str, TaskSettings],
     cache_directory: Path | None = None,
     rules_path: Path | None = None,
+    pinned_lines: tuple[MappingRecord, ...] = (),
     policy: ReadPolicy = UNRESTRICTED,
     replaces_cache: bool = True,
     is_preview: bool = False,
@@ -68,6 +69,7 @@ def load_site_dataset(
     the file in which the site keeps the rules that it proposes for another tool's events. Without
     `replaces_cache`, only the incremental cache of the same schema and policy is used. With
     `is_preview`, a large site without a cache has features only for a sample of its subjects.
+    `pinned_lines` replace those of their local codes in the directory's mapping.
     """
     directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
 
@@ -79,30 +81,30 @@ def load_site_dataset(
             features=features,
             policy=policy,
             rules_path=rules_path,
+            pinned_lines=pinned_lines,
         )
         cache = open_cache(cache_directory) if cache_directory and not replaces_cache else None
         uses_cache = replaces_cache or (
             cache and cache.header.event_files and cache.header.schema_key == source.schema_key
         )
-        return _load_through_cache(source, cache_directory if uses_cache else None, is_preview=is_preview)
+        dataset = _load_through_cache(source, cache_directory if uses_cache else None, is_preview=is_preview)
+        return replace(dataset, rules=read_site_rules(directory, rules_path, policy, pinned_lines))
 
     dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)
-    return replace(
-        dataset,
-        training=_add_label_units(dataset.training, directory),
-        rules=read_site_rules(directory, rules_path, policy),
-    )
+    return replace(dataset, training=_add_label_units(dataset.training, directory))
 
 
-def read_site_rules(directory: Path, rules_path: Path | None, policy: ReadPolicy) -> DataRules:
+def read_site_rules(
+    directory: Path, rules_path: Path | None, policy: ReadPolicy, pinned_lines: Sequence[MappingRecord] = ()
+) -> DataRules:
     """Return the rules and the mapping by which `load_site_dataset` reads `directory`."""
-    from mtfed.data.rules.mapping import read_directory_mapping
+    from mtfed.data.rules.mapping import apply_pinned_lines, read_directory_mapping
 
     rules = read_directory_rules(directory, rules_path)
     return DataRules(
         stated=rules.stated,
         proposed=() if policy.isolates_subjects else rules.proposed,
-        mapping=read_directory_mapping(directory).list_records(),
+        mapping=apply_pinned_lines(read_directory_mapping(directory).list_records(), pinned_lines),
     )
 
 

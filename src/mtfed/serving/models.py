@@ -4,6 +4,7 @@ import asyncio
 import logging
 import multiprocessing
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -12,14 +13,23 @@ from typing import NoReturn
 
 import polars as pl
 
-from mtfed.data.meds.directory import EVENTS_DIRECTORY, MAPPING_FILE
 from mtfed.data.patient import StoredPatient
-from mtfed.data.rules.records import RULES_FILE
 from mtfed.data.store.facts import TIME_TYPE
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, check_encoder_is_permitted, load_export
 from mtfed.model.inference.prediction import Predictor
-from mtfed.protocol.errors import MtfedError
-from mtfed.site.commands.deployment import Deployment, deploy_announced_version, get_export_directory
+from mtfed.protocol.errors import ConfigurationError, DataError, MtfedError
+from mtfed.protocol.manifest import Manifest
+from mtfed.site.activity import read_activity
+from mtfed.site.commands.deployment import deploy_announced_version
+from mtfed.site.commands.served_model import (
+    Deployment,
+    ServedModel,
+    check_mapping,
+    get_export_directory,
+    list_reading_paths,
+    list_source_paths,
+    resolve_served_model,
+)
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.versions.retained import AnnouncedTags, RetainedVersion
 
@@ -50,7 +60,7 @@ class ExportSource:
         """Why the last attempt to switch has failed."""
         self._directory, self._data_directory = directory, data_directory
         self._device, self._permitted_encoder = device, permitted_encoder
-        self._loaded_files: list[tuple[int, int] | None] = []
+        self._loaded_files: list[tuple[object, ...]] = []
 
     def list_warnings(self) -> list[str]:
         """Return why the served model may not be the intended one."""
@@ -79,71 +89,104 @@ class ExportSource:
             await asyncio.sleep(_POLL_SECONDS + backoff_seconds)
 
     async def update_model(self) -> None:
-        paths = [self._directory / SUMMARY_FILE_NAME]  # An export replaces it last.
-        if self._data_directory is not None:
-            paths += [self._data_directory / MAPPING_FILE, self._data_directory / RULES_FILE]
-        files = [
-            ((status := path.stat()).st_ino, status.st_mtime_ns) if path.exists() else None for path in paths
-        ]
+        paths = list_reading_paths(self._data_directory) if self._data_directory else []
+        files = list(map(_read_file_identity, [self._directory / SUMMARY_FILE_NAME, *paths]))
         if files != self._loaded_files:
-            self.predictor = predictor = await asyncio.to_thread(self._load_predictor)
+            self._switch_model(await asyncio.to_thread(self._load_predictor))
             self._loaded_files = files
-            _logger.info("serving version %d", predictor.version, extra={"model_hash": predictor.model_hash})
-
-    def _check_encoder(self, predictor: Predictor) -> None:
-        check_encoder_is_permitted(predictor.export, self._permitted_encoder)
 
     def _load_predictor(self) -> Predictor:
-        """A trial compiles the kernels and the schema's codes, and finds a model that cannot score."""
         export = load_export(self._directory)
-        predictor = Predictor(export, device=self._device, data_directory=self._data_directory)
-        self._check_encoder(predictor)
-        now = datetime.now()
-        codes = pl.DataFrame({"code": [spec.code for spec in export.definition.features]})
-        events = codes.with_columns(time=pl.lit(now, TIME_TYPE), numeric_value=pl.lit(None, pl.Float32))
-        predictor.scorer.score_patient(
-            StoredPatient("0", events, now), predictor.select_trained_tasks((), warns=False)
-        )
-        return predictor
+        check_encoder_is_permitted(export, self._permitted_encoder)
+        return _try_predictor(Predictor(export, device=self._device, data_directory=self._data_directory))
+
+    def _switch_model(self, predictor: Predictor) -> None:
+        self.predictor = predictor
+        _logger.info("serving version %d", predictor.version, extra={"model_hash": predictor.model_hash})
+
+
+def _read_file_identity(path: Path) -> tuple[object, ...]:
+    """A copy can keep the inode and set the modification time, but not the change time."""
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return (path,)
+    return path, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _try_predictor(predictor: Predictor) -> Predictor:
+    """A trial compiles the kernels and the schema's codes, and finds a model that cannot score."""
+    now = datetime.now()
+    codes = pl.DataFrame({"code": [spec.code for spec in predictor.export.definition.features]})
+    events = codes.with_columns(time=pl.lit(now, TIME_TYPE), numeric_value=pl.lit(None, pl.Float32))
+    predictor.scorer.score_patient(
+        StoredPatient("0", events, now), predictor.select_trained_tasks((), warns=False)
+    )
+    return predictor
+
+
+async def _run_in_process(function: Callable[..., None], *arguments: object) -> None:
+    """In a thread, a read of the site's data would hold the GIL while requests wait."""
+    executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    try:
+        await asyncio.wrap_future(executor.submit(function, *arguments))
+    finally:
+        executor.shutdown(wait=False)
+
+
+class _CorruptExportError(ConfigurationError):
+    pass
 
 
 @dataclass(frozen=True)
 class _Announcement:
     epoch: int = 0
     version: int | None = None
+    model_hash: str | None = None
+    """None until the site has downloaded the version."""
     unix_time: float = 0.0
+
+    def names_version(self, manifest: Manifest) -> bool:
+        """After a restore, the same number can name another model, and an earlier epoch's can stay tagged."""
+        is_same = self.model_hash == manifest.model_hash if self.model_hash else self.epoch == manifest.epoch
+        return is_same and self.version == manifest.version
 
 
 class TagSource(ExportSource):
     """Serves a site's export of `tag`. Unless that is `approved`, it exports again when the tag moves."""
 
     def __init__(self, state: SiteState, tag: str, deployment: Deployment) -> None:
-        configuration = state.read_configuration()
-        has_data = (
-            configuration.data_directory / EVENTS_DIRECTORY
-        ).exists()  # Else the export's rules apply.
-        super().__init__(
-            get_export_directory(state, tag, deployment),
-            device=configuration.resources.device,
-            data_directory=configuration.data_directory if has_data else None,
-        )
+        device = state.read_configuration().resources.device
+        super().__init__(get_export_directory(state, tag, deployment), device=device)
         self._state, self._tag, self._deployment = state, tag, deployment
         self._announcement = _Announcement()
+        self._served: ServedModel | None = None
+        self._checked_files: list[tuple[object, ...]] = []
+        self._misadapted_tasks: list[str] = []
+        """Those whose head was adapted to labels that have since proved wrong."""
 
     def list_warnings(self) -> list[str]:
         announcement, warnings = self._announcement, super().list_warnings()
         if announcement.version is None:
             warnings.append(f"the site knows no tag {self._tag!r}")
-        elif self.predictor and announcement.version != self.predictor.version:
+        elif self.predictor and not announcement.names_version(self.predictor.export.manifest):
             step = "awaits `mtfed site approve`" if self._deployment == "approved" else "is being prepared"
-            warnings.append(f"tag {self._tag!r} now names version {announcement.version}, which {step}")
+            epoch = f" of epoch {announcement.epoch}" * (announcement.version == self.predictor.version)
+            warnings.append(
+                f"tag {self._tag!r} now names version {announcement.version}{epoch}, which {step}"
+            )
         if announcement.unix_time and time.time() > announcement.unix_time + _UNCONFIRMED_SECONDS:
             since = datetime.fromtimestamp(announcement.unix_time, UTC)
             warnings.append(
                 f"the site has not heard from the coordinator since {since:%Y-%m-%d %H:%M} UTC, "
                 f"so tag {self._tag!r} may have moved"
             )
-        return warnings
+        for task in self._misadapted_tasks:
+            advice = "; run `mtfed site approve` again" * (self._deployment == "approved")
+            warnings.append(
+                f"the head of task {task} is adapted to labels that the site now leaves out{advice}"
+            )
+        return warnings + (self._served.list_warnings() if self._served else [])
 
     def describe_absence(self) -> str:
         if self._deployment == "approved" and not self._directory.exists():
@@ -152,41 +195,61 @@ class TagSource(ExportSource):
 
     async def update_model(self) -> None:
         self._announcement = announcement = self._read_announcement()
+        can_export = self._deployment != "approved" and announcement.model_hash is not None
         try:
-            if (self._directory / SUMMARY_FILE_NAME).exists():
-                await super().update_model()
-        except MtfedError:  # A corrupt export that follows the tag is written again.
-            if self._deployment == "approved" or announcement.version is None:
+            await self._load_changes()
+        except _CorruptExportError:  # One that follows the tag is written again.
+            if not can_export:
+                raise
+        except MtfedError:  # The next version may not have this one's fault.
+            if not can_export:
+                raise
+            if announcement.names_version((await asyncio.to_thread(load_export, self._directory)).manifest):
                 raise
         else:
-            if self._deployment == "approved" or not self._has_newer_download(announcement):
+            is_current = self.predictor and announcement.names_version(self.predictor.export.manifest)
+            if not can_export or (is_current and not self._misadapted_tasks):
                 return
-        # The adaptation needs a process of its own, because it would hold the GIL while requests wait.
-        executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
-        try:
-            job = executor.submit(
-                deploy_announced_version, self._state.directory, self._tag, self._deployment
-            )
-            await asyncio.wrap_future(job)
-        finally:
-            executor.shutdown(wait=False)
-        await super().update_model()
+        await _run_in_process(deploy_announced_version, self._state.directory, self._tag, self._deployment)
+        await self._load_changes()
 
-    def _has_newer_download(self, announcement: _Announcement) -> bool:
-        """After a restore, the same number can name another version."""
-        if announcement.version is None:
-            return False
-        record = RetainedVersion(
-            self._state, "tagged", announcement.epoch, announcement.version
-        ).read_record()
-        served = self.predictor and (self.predictor.version, self.predictor.export.manifest.model_hash)
-        return record is not None and served != (announcement.version, record.model_hash)
+    async def _load_changes(self) -> None:
+        if not (summary_path := self._directory / SUMMARY_FILE_NAME).exists():
+            return
+        paths = list_source_paths(self._state, self._state.read_configuration().data_directory)
+        files = list(map(_read_file_identity, [summary_path, *paths]))
+        if files != self._loaded_files:
+            self._served, predictor = await asyncio.to_thread(self._load_served_model)
+            self._switch_model(predictor)
+            self._loaded_files = files
+        assert self._served is not None
+        wrong_labels = read_activity(self._state).wrong_labels
+        self._misadapted_tasks = [
+            task for task in self._served.export.recalibrated_tasks if task in wrong_labels
+        ]
+        if self._served.unchecked_codes and files != self._checked_files:  # The site may be stopped.
+            self._checked_files = files
+            await _run_in_process(check_mapping, self._state.directory)
+
+    def _load_served_model(self) -> tuple[ServedModel, Predictor]:
+        try:
+            export = load_export(self._directory)
+        except MtfedError as error:
+            raise _CorruptExportError(str(error)) from error
+        served = resolve_served_model(self._state, export)
+        configuration = served.configuration
+        if not served.has_data and self._served and self._served.has_data:
+            raise DataError(f"{configuration.data_directory} has no events, so the last rules stay in force")
+        configuration.policy.check_encoder(export.definition)
+        directory = configuration.data_directory if served.has_data else None
+        predictor = Predictor(served.export, device=configuration.resources.device, data_directory=directory)
+        return served, _try_predictor(predictor)
 
     def _read_announcement(self) -> _Announcement:
         path = self._state.tags_path
         if (tags := read_recomputable_file(path, AnnouncedTags)) is None:
             return _Announcement()
-        return _Announcement(tags.epoch, tags.versions.get(self._tag), path.stat().st_mtime)
-
-    def _check_encoder(self, predictor: Predictor) -> None:
-        self._state.read_configuration().policy.check_encoder(predictor.export.definition)
+        version, record = tags.versions.get(self._tag), None
+        if version is not None:
+            record = RetainedVersion(self._state, "tagged", tags.epoch, version).read_record()
+        return _Announcement(tags.epoch, version, record.model_hash if record else None, path.stat().st_mtime)

@@ -1,4 +1,4 @@
-"""What the running site last did, kept for `mtfed site status`. Nothing depends on this file."""
+"""What the running site last did, kept for `mtfed site status` and the adaptation. No round depends on it."""
 
 import contextlib
 import logging
@@ -9,7 +9,7 @@ from msgspec import field
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
-from mtfed.site.state import SiteState, StateFile, encode_file, read_recomputable_file
+from mtfed.site.state import SiteState, StateFile, StateVersion, encode_file, read_recomputable_file
 
 UpdateResult = Literal["acknowledged", "declined", "refused"]
 
@@ -26,6 +26,7 @@ class RoundActivity(Struct, frozen=True, kw_only=True):
 
 
 class SiteActivity(StateFile, frozen=True, kw_only=True):
+    format_version: StateVersion = 3
     rounds: tuple[RoundActivity, ...] = ()
     """Newest first."""
     blocking_error: str | None = field(default=None, name="problem")
@@ -34,6 +35,8 @@ class SiteActivity(StateFile, frozen=True, kw_only=True):
     """Why the policy excludes each of these tasks."""
     masked_only_tasks: dict[str, str] = {}
     """Why the policy admits each of these tasks only to masked rounds."""
+    wrong_labels: dict[str, str] = {}
+    """Those of `excluded_tasks` whose labels are withheld or underivable. No head is adapted to them."""
 
 
 def read_activity(state: SiteState) -> SiteActivity:
@@ -71,6 +74,10 @@ class ActivityRecorder:
             for task, explanation in explanations.items():
                 _logger.warning("task %s is left out: %s", task, explanation)
             self._write_activity(replace(self._activity, excluded_tasks=explanations))
+
+    def set_wrong_labels(self, explanations: dict[str, str]) -> None:
+        if explanations != self._activity.wrong_labels:
+            self._write_activity(replace(self._activity, format_version=3, wrong_labels=explanations))
 
     def set_masked_only_tasks(self, explanations: dict[str, str]) -> None:
         if explanations != self._activity.masked_only_tasks:

@@ -338,6 +338,12 @@ class _SiteLoop:
             task: text for task, text in withheld_tasks.items() if task in admission.label_counts
         }
         self._recorder.set_excluded_tasks(admission.explanations | withheld_tasks)
+        underivable_tasks = {
+            task: admission.explanations[task]
+            for task, reason in admission.reasons.items()
+            if reason is ExclusionReason.UNDERIVABLE_LABELS
+        }
+        self._recorder.set_wrong_labels(underivable_tasks | withheld_tasks)
         self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
         registration = admission.registration
         # Only a task that is withdrawn with a reason stops counting toward its quorum.

@@ -158,6 +158,7 @@ class SiteState:
         self.download_directory = directory / "downloads"
         self.task_definitions_directory = directory / "definitions"
         self.rules_path = directory / "rules.toml"
+        self.schema_history_path = directory / "schemas.msgpack"
         self.cache_directory = directory / "cache"
         self.retained_directory = directory / "retained"
         self.tags_path = directory / "retained" / "tags.msgpack"

@@ -78,13 +78,14 @@ def show_monitoring_report(
 ) -> None:
     """Compare the last window's inputs and predictions with the 12 before it. A finding exits with 3."""
     limit_threads(state_directory)
-    from mtfed.site.commands.monitoring import monitor_model, read_monitored_export
+    from mtfed.site.commands.monitoring import monitor_model
+    from mtfed.site.commands.served_model import read_served_model
 
     state, thresholds = SiteState(state_directory), parse_thresholds(threshold_texts)
     with print_warnings(), show_progress() as report_progress:
+        # A new adaptation would be fitted to the recent labels too, and so hide a miscalibration.
         report = monitor_model(
-            state,
-            read_monitored_export(state, tag, is_offline=is_offline),
+            read_served_model(state, tag, is_offline=is_offline, prefers_deployed=True),
             window=window,
             end_time=end_time,
             thresholds=thresholds,

@@ -54,7 +54,8 @@ class ValueReading(NamedTuple):
     factor: float
     offset: float
     lacks_line: bool
-    """Whether a value is an error, because the mapping has the code, but not in this unit."""
+    """Whether a value is an error, because the mapping has the code, but not in this unit, or refuses it."""
+    refusal: str | None
     is_verified: bool
     keeps_zero: bool
     """Whether 0 is a value at any distance from the mean."""
@@ -287,7 +288,8 @@ def _read_values(code: _Code, unit: str | None, *, lacks_line: bool, keeps_zero:
         mapped_unit=CONVERTED_PREFIX + (unit or "") if rule.is_conversion else unit,
         factor=rule.factor,
         offset=rule.offset,
-        lacks_line=lacks_line,
+        lacks_line=lacks_line or rule.refusal is not None,
+        refusal=rule.refusal,
         is_verified=rule.is_verified,
         keeps_zero=keeps_zero,
         mean=spec.mean if spec else None,

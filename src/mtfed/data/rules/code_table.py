@@ -16,7 +16,9 @@ _MAXIMUM_KEY_COUNT = 1_000_000
 """Free text gives any number of suffixes, so a larger table is discarded."""
 _COLUMN_TYPES = {
     **dict.fromkeys((name for kind in READING_TYPES for name in kind._fields), pl.Boolean()),
-    **dict.fromkeys(("mapped_code", "mapped_unit", "static_source", "ignored_modifier"), pl.String()),
+    **dict.fromkeys(
+        ("mapped_code", "mapped_unit", "static_source", "ignored_modifier", "refusal"), pl.String()
+    ),
     **dict.fromkeys(("factor", "offset", "mean", "std", "minimum", "maximum"), pl.Float64()),
     **dict.fromkeys(
         ("date_batch", "time_batch", "timed_batch", "placeholder_batch", "measured_batch", "none_batch"),

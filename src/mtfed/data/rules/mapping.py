@@ -2,14 +2,14 @@
 
 import difflib
 import functools
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 import msgspec
 
 from mtfed.data.meds.directory import MAPPING_FILE
-from mtfed.data.rules.records import DataRules, MappingRecord
+from mtfed.data.rules.records import DataRules, MappingRecord, SiteRules
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.schema import NumberColumns, read_rows, unescape_code
 from mtfed.data.sources.csv.table import MISSING_MARKERS, CsvTable, open_table
@@ -44,6 +44,10 @@ class MappingRule:
     """Whether the hospital confirms the values of `code`, which exempts them from the inspection."""
     has_verified_times: bool = False
     """Whether the times of `code` are read literally. That turns off its protection against leaks."""
+    is_pinned: bool = False
+    """Whether the line is one version's, and replaces those of its local code in any directory's file."""
+    refusal: str | None = None
+    """Why that version cannot read a value by this line."""
 
 
 @dataclass(frozen=True)
@@ -158,9 +162,25 @@ class CodeMapping:
 
 
 def read_directory_mapping(directory: Path, rules: DataRules | None = None) -> CodeMapping:
-    """Read the mapping of the MEDS `directory`. Without a mapping file, return that of `rules`."""
-    path = directory / MAPPING_FILE
-    return read_mapping(path) if path.exists() else CodeMapping.from_records(rules.mapping if rules else ())
+    """Read the mapping of the MEDS `directory`, with the pinned lines of `rules`.
+
+    Without a mapping file, and for a site's complete rules, return that of `rules`.
+    """
+    path, records = directory / MAPPING_FILE, rules.mapping if rules else ()
+    if isinstance(rules, SiteRules) or not path.exists():
+        return CodeMapping.from_records(records)
+    mapping = read_mapping(path)
+    if pinned_lines := [record for record in records if record.is_pinned]:
+        return CodeMapping.from_records(apply_pinned_lines(mapping.list_records(), pinned_lines))
+    return mapping
+
+
+def apply_pinned_lines(
+    records: Sequence[MappingRecord], pinned_lines: Sequence[MappingRecord]
+) -> tuple[MappingRecord, ...]:
+    """Return `records`, with `pinned_lines` in place of all lines of their local codes."""
+    keys = {normalize_spelling(line.local_code) for line in pinned_lines}
+    return (*(item for item in records if normalize_spelling(item.local_code) not in keys), *pinned_lines)
 
 
 def read_mapping(path: Path) -> CodeMapping:

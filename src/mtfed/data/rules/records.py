@@ -10,13 +10,13 @@ import re
 import tomllib
 from datetime import date, datetime, timedelta, timezone, tzinfo
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 from zoneinfo import ZoneInfo
 
 import msgspec
 import tomli_w
 from msgspec import Meta
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from mtfed.data.rules.columns import HeaderRules
 from mtfed.protocol.base import Count, Struct
@@ -120,6 +120,8 @@ class MappingRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_conversion: bool = False
     is_verified: bool = False
     has_verified_times: bool = False
+    is_pinned: bool = False
+    refusal: str | None = None
 
 
 class DataRules(Struct, frozen=True, kw_only=True):
@@ -142,6 +144,14 @@ class DataRules(Struct, frozen=True, kw_only=True):
         return replace(self, proposed=tuple(item for item in self.proposed if item.batch != batch))
 
 
+class SiteRules(DataRules, frozen=True, kw_only=True):
+    """All rules in force at a site, and its whole mapping. A reader adds nothing from the directory."""
+
+    @classmethod
+    def from_rules(cls, rules: DataRules) -> Self:
+        return cls(**asdict(rules))
+
+
 def parse_zone(name: str) -> tzinfo:
     """Return the IANA zone or the fixed offset `name`, or raise `DataError`."""
     if match := _FIXED_OFFSET.fullmatch(name):
@@ -157,12 +167,18 @@ def parse_zone(name: str) -> tzinfo:
 def read_rules(path: Path) -> DataRules | None:
     """Return None if there is no file at `path`."""
     try:
-        rules = _parse_rules(path.read_text(encoding="utf-8-sig"))
+        return decode_rules(path.read_bytes(), path)
+    except FileNotFoundError:
+        return None
+
+
+def decode_rules(data: bytes, path: Path) -> DataRules:
+    """`path` is the origin of `data`, which an error names."""
+    try:
+        rules = _parse_rules(data.decode("utf-8-sig"))
         for name in (rules.stated.time_zone, *(name for item in rules.proposed for name in item.time_zones)):
             if name is not None:
                 parse_zone(name)
-    except FileNotFoundError:
-        return None
     except (tomllib.TOMLDecodeError, UnicodeError, DataError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
     return rules

@@ -167,7 +167,9 @@ def convert_values(values: Array, readings: Readings) -> dict[str, Array]:
     A sentinel becomes null.
     """
     if len(rows := np.flatnonzero(readings["lacks_line"] & np.isfinite(values))):
-        code, unit = (readings.get_text(name, rows[0]) for name in ("code", "unit"))
+        code, unit, refusal = (readings.get_text(name, rows[0]) for name in ("code", "unit", "refusal"))
+        if refusal:
+            raise DataMismatchError("wrong_unit", f"cannot read {code!r} in unit {unit or ''!r}: {refusal}")
         raise DataMismatchError(
             "wrong_unit",
             f"{MAPPING_FILE} maps {code!r}, but not in unit {unit or ''!r}; add a line for that unit",

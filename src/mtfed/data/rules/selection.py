@@ -14,6 +14,7 @@ from mtfed.data.rules.records import (
     DataRules,
     OffsetSeconds,
     Proposal,
+    SiteRules,
     StatedRules,
     parse_zone,
     read_rules,
@@ -84,6 +85,8 @@ def apply_model_rules(rules: DataRules, model_rules: DataRules | None) -> DataRu
     """
     if model_rules is None:
         return rules
+    if isinstance(model_rules, SiteRules):
+        return model_rules
     stated = merge_stated_rules(rules.stated, model_rules.stated)
     rules = replace(rules, stated=stated, mapping=model_rules.mapping)
     if all(item in rules.proposed for item in model_rules.proposed):

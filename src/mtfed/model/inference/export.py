@@ -32,8 +32,10 @@ from torch.utils.dlpack import from_dlpack
 from mtfed.codec import Model, Vector, hash_model, split_head
 from mtfed.codec.outputs import split_heads
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
-from mtfed.data.rules.records import DataRules, format_rules, read_rules
+from mtfed.data.rules.mapping import apply_pinned_lines, read_directory_mapping
+from mtfed.data.rules.records import DataRules, MappingRecord, SiteRules, decode_rules, format_rules
 from mtfed.data.rules.selection import PREVIOUS_RELEASE_RULES
+from mtfed.data.rules.version_mapping import pin_directory_lines
 from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.base import (
     Count,
@@ -144,6 +146,8 @@ class Export:
     """The signed one. A manifest that an earlier release stored can have other bytes if encoded again."""
     rules: DataRules | None = None
     """Those of the site that wrote the export. They apply to every directory that it scores."""
+    site_mapping: tuple[MappingRecord, ...] | None = None
+    """In a site's stored export, the mapping with which it was written, and which so fits its schema."""
 
     @functools.cached_property
     def model_hash(self) -> Digest:
@@ -166,6 +170,18 @@ class Export:
             model = _replace_head_suffix(model, task, record.get_federation_values())
         heads = self.manifest.heads
         return tuple(task for task in heads if heads[task].changed_version and model.is_constant(task))
+
+
+def select_directory_rules(export: Export, directory: Path) -> DataRules | None:
+    """Return the rules of `export`, with the lines that it needs in place of those of `directory`."""
+    rules = export.rules
+    if isinstance(rules, SiteRules):
+        return rules
+    mapping = read_directory_mapping(directory, rules)
+    if not (lines := pin_directory_lines(export.definition.features, mapping, export.site_mapping)):
+        return rules
+    rules = rules or DataRules()
+    return msgspec.structs.replace(rules, mapping=apply_pinned_lines(rules.mapping, lines))
 
 
 def export_model(
@@ -274,7 +290,8 @@ def _move_committed_files(directory: Path) -> None:
     """The notice comes before any changed head and is removed after it. The summary is moved last."""
     committed_directory = directory / _COMMITTED_DIRECTORY_NAME
     if (summary_path := committed_directory / SUMMARY_FILE_NAME).exists():
-        names = [_TENSORS_FILE_NAME, *_read_json(summary_path, ExportSummary).file_hashes]
+        summary = _decode_json(_read_file(summary_path), summary_path, ExportSummary)
+        names = [_TENSORS_FILE_NAME, *summary.file_hashes]
         if _PRIVATE_FILE_NAMES.intersection(names):
             names.append(_NOTICE_FILE_NAME)
         for path in sorted(committed_directory.iterdir(), key=lambda path: path.name != _NOTICE_FILE_NAME):
@@ -323,12 +340,18 @@ def _list_inodes(directory: Path) -> dict[str, tuple[int, int]]:
 
 
 def _read_export(find_file: Callable[[str], Path]) -> Export:
-    summary = _read_json(find_file(SUMMARY_FILE_NAME), ExportSummary)
-    definition = _read_json(find_file(_DEFINITION_FILE_NAME), Definition)
-    manifest = _read_json(find_file(_MANIFEST_FILE_NAME), Manifest)
+    """Each file is read once and none is mapped, because a copy may overwrite it in place at any time."""
+    read_file = functools.cache(lambda name: _read_file(find_file(name)))
+
+    def decode_file(name: str, value_type: type[T]) -> T:
+        return _decode_json(read_file(name), find_file(name), value_type)
+
+    summary = decode_file(SUMMARY_FILE_NAME, ExportSummary)
+    definition = decode_file(_DEFINITION_FILE_NAME, Definition)
+    manifest = decode_file(_MANIFEST_FILE_NAME, Manifest)
     path = find_file(_TENSORS_FILE_NAME)
     try:
-        tensors = safetensors.torch.load_file(path)
+        tensors = safetensors.torch.load(_read_file(path))
         encoder = _concatenate_tensors(tensors[f"encoder.{spec.name}"] for spec in definition.layout.tensors)
         heads = {
             task: _join_head(tensors[f"heads.{task}.weight"], tensors[f"heads.{task}.bias"])
@@ -346,7 +369,7 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
     }
     model = Model(encoder, heads, specification=specification, linear_paths=linear_paths)
     if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
-        training_state = _read_file(find_file(_TRAINING_STATE_FILE_NAME))
+        training_state = read_file(_TRAINING_STATE_FILE_NAME)
         model = add_training_state(definition.layout, model, training_state)
     file_names = [
         _MANIFEST_FILE_NAME,
@@ -355,21 +378,23 @@ def _read_export(find_file: Callable[[str], Path]) -> Export:
     ]
     recalibrations: dict[str, Recalibration] = {}
     if _RECALIBRATION_FILE_NAME in summary.file_hashes:
-        recalibrations = _read_json(find_file(_RECALIBRATION_FILE_NAME), dict[OutputName, Recalibration])
+        recalibrations = decode_file(_RECALIBRATION_FILE_NAME, dict[OutputName, Recalibration])
     hashes = {
         _TENSORS_FILE_NAME: (hash_model(_restore_heads(path, model, recalibrations)), manifest.model_hash)
     }
     for name in file_names:
-        hashes[name] = (hash_bytes(_read_file(find_file(name))), summary.file_hashes.get(name, "none"))
+        hashes[name] = (hash_bytes(read_file(name)), summary.file_hashes.get(name, "none"))
     for file_name, (actual, expected) in hashes.items():
         if actual != expected:
             raise VerificationError(
                 f"{find_file(file_name)} has hash {actual}, but version {summary.version} records "
                 f"{expected}; export the version again"
             )
-    rules = read_rules(find_file(_RULES_FILE_NAME)) if _RULES_FILE_NAME in summary.file_hashes else None
-    rules = PREVIOUS_RELEASE_RULES if summary.format_version < 4 else rules
-    return Export(definition, manifest, model, recalibrations, summary.manifest_hash, rules)
+    rules = PREVIOUS_RELEASE_RULES if summary.format_version < 4 else None
+    if rules is None and _RULES_FILE_NAME in summary.file_hashes:
+        rules = decode_rules(read_file(_RULES_FILE_NAME), find_file(_RULES_FILE_NAME))
+    site_mapping = rules.mapping if rules and not rules.stated.reading else None
+    return Export(definition, manifest, model, recalibrations, summary.manifest_hash, rules, site_mapping)
 
 
 def check_encoder_is_permitted(export: Export, permitted_encoder: str | None) -> None:
@@ -425,16 +450,16 @@ def _write_tensors(path: Path, tensors: dict[str, torch.Tensor], *, mode: int) -
 def _read_file(path: Path) -> bytes:
     try:
         return path.read_bytes()
-    except OSError as error:
-        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
-
-
-def _read_json(path: Path, value_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
     except (FileNotFoundError, NotADirectoryError) as error:
         raise ConfigurationError(
             f"{path} does not exist; expected a directory written by `mtfed export`"
         ) from error
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+
+
+def _decode_json(data: bytes, path: Path, value_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise FormatError(f"{path} is invalid: {error}") from error

@@ -2,9 +2,11 @@
 
 import warnings
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
 from datetime import datetime
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
@@ -12,13 +14,14 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.labels.derived.records import find_definition_conflicts
 from mtfed.data.labels.scale import find_conflicting_units
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.output import stage_output
 from mtfed.data.rules.mapping import read_directory_mapping
 from mtfed.model.evaluation import score_outputs, split_columns
-from mtfed.model.inference.export import Export, Recalibration, write_export
+from mtfed.model.inference.export import Export, Recalibration, select_directory_rules, write_export
 from mtfed.model.inference.input_checks import InputChecker, InputMarks, describe_rows
 from mtfed.model.inference.prediction_files import write_prediction_files
 from mtfed.model.inference.prediction_table import identify_rows, warn_of_marked_rows
@@ -79,7 +82,7 @@ class Predictor:
     ) -> tuple[dict[str, ValidationMetrics], dict[str, dict[str, dict[str, SubgroupMetrics]]]]:
         """Return the result of `evaluate`, and the metrics by each of `codes`, task and group."""
         directory, selected = Path(data_directory), self.select_trained_tasks(tasks)
-        labelled, groupings = self._select_labelled_tasks(directory, selected), list(map(Grouping, codes))
+        labelled, groupings = self._select_fitting_tasks(directory, selected), list(map(Grouping, codes))
         if not labelled:
             raise DataError(f"{directory / 'labels'} has none of the tasks {', '.join(selected)}")
         dataset = self._load_labelled_rows(directory, labelled, split, groupings)
@@ -110,7 +113,7 @@ class Predictor:
         `is_recalibrated`, and `explain` adds `explanation`, with that many codes and their effects.
         """
         directory, selected = Path(data_directory), self.select_trained_tasks(tasks)
-        features, rules = self.export.definition.features, self.export.rules
+        features, rules = self.export.definition.features, select_directory_rules(self.export, directory)
         checker, marks = InputChecker(features, read_directory_mapping(directory, rules)), list[InputMarks]()
         if index_path is None and (
             labelled := self._select_labelled_tasks(directory, self.select_tasks(tasks))
@@ -140,7 +143,10 @@ class Predictor:
         )
         self._warn_of_heads(selected)
         warn_of_marked_rows(rows)
-        return self.scorer.predict_rows(rows, dataset.features, selected, dataset.labels, explain)
+        conflicts = find_definition_conflicts(directory, {name: self.tasks[name] for name in dataset.labels})
+        warn_of_unused_labels(conflicts)
+        labels = {name: values for name, values in dataset.labels.items() if name not in conflicts}
+        return self.scorer.predict_rows(rows, dataset.features, selected, labels, explain)
 
     def score(
         self,
@@ -177,7 +183,7 @@ class Predictor:
         Without `split`, it uses the train and tuning subjects, so that the held-out ones can test the result.
         """
         directory, selected = Path(data_directory), self.select_trained_tasks(tasks)
-        dataset = self._load_labelled_rows(directory, self._select_labelled_tasks(directory, selected), split)
+        dataset = self._load_labelled_rows(directory, self._select_fitting_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
         reasons = {name: "it has no labels" for name in tasks if name not in dataset.labels}
         reasons |= find_conflicting_units(dataset.label_units, selected)
@@ -191,6 +197,9 @@ class Predictor:
                 f"no task can be recalibrated on split {split or 'train or tuning'} of {directory}: "
                 + (details or f"no trained task ({', '.join(selected)}) has labels")
             )
+        if export.rules and export.site_mapping is None:  # A reader takes the stored mapping for the site's.
+            mapping = read_directory_mapping(directory, export.rules).list_records()
+            export = replace(export, rules=msgspec.structs.replace(export.rules, mapping=mapping))
         with stage_output(Path(output_directory)) as staging_directory:
             write_export(staging_directory, export)
         return {name: export.recalibrations[name] for name in fitted_names}
@@ -244,6 +253,18 @@ class Predictor:
         labelled_names = select_labelled_tasks(directory, self.tasks)
         return {name: task for name, task in tasks.items() if name in labelled_names}
 
+    def _select_fitting_tasks(
+        self, directory: Path, tasks: dict[str, TaskSettings]
+    ) -> dict[str, TaskSettings]:
+        """Return the labelled `tasks`, except those whose labels have another definition."""
+        labelled = self._select_labelled_tasks(directory, tasks)
+        conflicts = find_definition_conflicts(directory, labelled)
+        if conflicts and len(conflicts) == len(labelled):
+            details = "; ".join(f"task {name}: {reason}" for name, reason in conflicts.items())
+            raise DataError(f"no labels in {directory} fit version {self.version}: {details}")
+        warn_of_unused_labels(conflicts)
+        return {name: task for name, task in labelled.items() if name not in conflicts}
+
     def _load_labelled_rows(
         self,
         directory: Path,
@@ -260,7 +281,7 @@ class Predictor:
             features=self.export.definition.features,
             tasks=tasks,
             split=split,
-            rules=self.export.rules,
+            rules=select_directory_rules(self.export, directory),
             observe_events=observe_events,
         )
 
@@ -279,6 +300,11 @@ class Predictor:
                     "every patient, because the federation's data has shown nothing better"
                 )
                 warnings.warn(message, StaleHeadWarning, stacklevel=3)
+
+
+def warn_of_unused_labels(reasons: Mapping[str, str]) -> None:
+    for name, reason in reasons.items():
+        warnings.warn(f"the labels of task {name} are not used: {reason}", DataWarning, stacklevel=3)
 
 
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:

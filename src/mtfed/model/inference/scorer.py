@@ -25,7 +25,7 @@ from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.explanation import explain_predictions
-from mtfed.model.inference.export import Export
+from mtfed.model.inference.export import Export, select_directory_rules
 from mtfed.model.inference.input_checks import InputChecker, describe_rows
 from mtfed.model.inference.prediction_table import PredictionTable
 from mtfed.protocol.errors import ConfigurationError
@@ -66,7 +66,8 @@ class Scorer:
         features, rules = self._export.definition.features, self._export.rules or DataRules()
         mapping, modifier_columns = CodeMapping.from_records(rules.mapping), [MODIFIER_COLUMN]
         if self._data_directory is not None:
-            reader = open_reader(resolve_directory(self._data_directory), UNRESTRICTED, self._export.rules)
+            directory = resolve_directory(self._data_directory)
+            reader = open_reader(directory, UNRESTRICTED, select_directory_rules(self._export, directory))
             rules, mapping, modifier_columns = reader.rules, reader.mapping, reader.modifier_columns
         return PatientReader(features, rules, mapping, modifier_columns), InputChecker(features, mapping)
 

@@ -6,10 +6,11 @@ from pathlib import Path
 import numpy as np
 
 from mtfed.data.assembly import hash_subjects
-from mtfed.data.dataset import Dataset, SiteDataset, load_dataset, load_site_dataset
+from mtfed.data.dataset import Dataset, SiteDataset, load_dataset
 from mtfed.data.meds.directory import HELD_OUT_SPLIT, TUNING_SPLIT
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.rules.records import SiteRules
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs
 from mtfed.model.inference.adaptation import adapt_export
@@ -18,7 +19,7 @@ from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.site.commands.export import read_shared_export
+from mtfed.site.commands.served_model import read_served_model
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.state import SiteState
@@ -50,13 +51,17 @@ def compare_models(
     Unless `is_shared`, its heads are first adapted to the subjects that the local model is trained on.
     """
     state = SiteState(state_directory)
-    export = read_shared_export(state, tag=tag, is_offline=is_offline)
-    definition, configuration = export.definition, state.read_configuration()
+    served = read_served_model(state, tag, is_offline=is_offline)
+    export, definition, configuration = served.export, served.export.definition, served.configuration
     configuration.policy.check_encoder(definition)
     directory, device = configuration.data_directory, configuration.resources.device
     predictor = Predictor(export, device=device, report_progress=report_progress)
     requested = predictor.select_tasks(task_names)
+    omitted_tasks = {name: reason for name, reason in served.unusable_labels.items() if name in requested}
+    requested = {name: task for name, task in requested.items() if name not in omitted_tasks}
     allowed = configuration.policy.select_tasks(requested)
+    if omitted_tasks and not served.has_labels(allowed):
+        raise _create_no_task_error(directory, omitted_tasks)
 
     policy = ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks)
     splits = MedsReader(directory, policy).read_splits()["split"]
@@ -66,9 +71,7 @@ def compare_models(
             f"{directory} has no {HELD_OUT_SPLIT} or {TUNING_SPLIT} split, so under its privacy budget the "
             f"site has trained on every subject; add new subjects in a {HELD_OUT_SPLIT} split to test on"
         )
-    dataset = load_site_dataset(
-        directory, features=definition.features, tasks=allowed, rules_path=state.rules_path, policy=policy
-    )
+    dataset = served.load_dataset(state, allowed, uses_cache=False)
     if split == HELD_OUT_SPLIT:
         test = load_dataset(
             directory,
@@ -76,11 +79,11 @@ def compare_models(
             tasks=allowed,
             split=split,
             policy=policy,
-            rules=dataset.rules,
+            rules=dataset.rules and SiteRules.from_rules(dataset.rules),
         )
     else:
         dataset, test = _split_training_subjects(dataset.training), dataset.validation
-    tasks, omitted_tasks = {}, {}
+    tasks = {}
     parts = {"training": dataset.training, "validation": dataset.validation, "test": test}
     for name, task in requested.items():
         unlabelled = [title for title, part in parts.items() if not _has_labels(part, name, task)]
@@ -92,8 +95,7 @@ def compare_models(
             reason = f"no {unlabelled[0]} subject has its label"
             omitted_tasks[name] = reason if name in allowed else "it is not in allowed_tasks"
     if not tasks:
-        reasons = "; ".join(f"{name}: {reason}" for name, reason in omitted_tasks.items())
-        raise DataError(f"no task can be compared on {directory}: {reasons or 'none has labels'}")
+        raise _create_no_task_error(directory, omitted_tasks)
 
     if not is_shared:
         export = adapt_export(export, dataset, device=device, report_progress=report_progress)
@@ -113,6 +115,11 @@ def compare_models(
             report_progress=report_progress,
         )
     return Comparison(version=predictor.version, split=split, tasks=results, omitted_tasks=omitted_tasks)
+
+
+def _create_no_task_error(directory: Path, omitted_tasks: dict[str, str]) -> DataError:
+    reasons = "; ".join(f"{name}: {reason}" for name, reason in omitted_tasks.items())
+    return DataError(f"no task can be compared on {directory}: {reasons or 'none has labels'}")
 
 
 def _has_labels(dataset: Dataset, name: str, task: TaskSettings) -> bool:

@@ -7,33 +7,23 @@ atomically and is complete, so a server needs neither the coordinator nor the ru
 import getpass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from mtfed.model.inference.export import Export, write_export
-from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.site.commands.export import adapt_site_export, add_site_rules, read_shared_export
+from mtfed.site.commands.export import adapt_served_model
+from mtfed.site.commands.served_model import Deployment, get_export_directory, read_served_model
 from mtfed.site.state import SiteState
 from mtfed.storage.files import create_directory, synchronize_path
-
-Deployment = Literal["approved", "adapted", "shared"]
-"""The last two follow the tag."""
-
-
-def get_export_directory(state: SiteState, tag: str, deployment: Deployment) -> Path:
-    # A case-insensitive file system would confuse two tags, but not their hashes.
-    return state.directory / "serving" / f"{deployment}-{hash_bytes(tag.encode())[:16]}"
 
 
 def deploy_announced_version(state_directory: Path, tag: str, deployment: Deployment) -> None:
     """Export the version that `tag` named at the site's last poll."""
     state = SiteState(state_directory)
-    export = read_shared_export(state, tag=tag, is_offline=True)
-    is_shared = deployment == "shared"
-    export = add_site_rules(state, export) if is_shared else adapt_site_export(state, export, ignore_progress)
+    served = read_served_model(state, tag, is_offline=True)
+    export = served.export if deployment == "shared" else adapt_served_model(state, served, ignore_progress)
     write_export(get_export_directory(state, tag, deployment), export)
 
 
@@ -49,12 +39,13 @@ def approve_version(
 ) -> Export:
     """Approve the version that has `tag`, which must be `version` if that is set."""
     state = SiteState(state_directory)
-    export = read_shared_export(state, tag=tag, is_offline=is_offline)
+    served = read_served_model(state, tag, is_offline=is_offline)
+    export = served.export
     if version not in (None, export.manifest.version):
         raise ConfigurationError(
             f"nothing was approved: tag {tag!r} names version {export.manifest.version}, not {version}"
         )
-    export = add_site_rules(state, export) if is_shared else adapt_site_export(state, export, report_progress)
+    export = export if is_shared else adapt_served_model(state, served, report_progress)
     directory = get_export_directory(state, tag, "approved")
     record = {
         "time": datetime.now(UTC),

@@ -11,18 +11,15 @@ from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import list_label_files
 from mtfed.data.read_policy import UNRESTRICTED
-from mtfed.model.inference.export import SUMMARY_FILE_NAME, Export, load_export
 from mtfed.model.inference.input_drift import InputChanges, compare_inputs, find_last_time, select_window
-from mtfed.model.inference.prediction import Predictor
+from mtfed.model.inference.prediction import Predictor, warn_of_unused_labels
 from mtfed.model.inference.prediction_drift import PredictionChanges, compare_predictions, describe_changes
 from mtfed.model.inference.prediction_files import check_thresholds
 from mtfed.model.inference.prediction_table import map_prediction_names
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ConfigurationError, DataMismatchError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.site.commands.deployment import get_export_directory
-from mtfed.site.commands.export import add_site_rules, read_shared_export
-from mtfed.site.state import SiteState
+from mtfed.site.commands.served_model import ServedModel
 from mtfed.tasks import create_task_type
 
 
@@ -36,21 +33,8 @@ class MonitoringReport(Struct, frozen=True, kw_only=True):
     tasks: dict[str, PredictionChanges]
 
 
-def read_monitored_export(state: SiteState, tag: str | None, *, is_offline: bool) -> Export:
-    """Return the export that is served for `tag`, or else the federation's version.
-
-    A new adaptation would be fitted to the recent labels too, and so hide a miscalibration.
-    """
-    if tag is not None:
-        directories = (get_export_directory(state, tag, name) for name in ("approved", "adapted", "shared"))
-        if paths := [path for directory in directories if (path := directory / SUMMARY_FILE_NAME).exists()]:
-            return load_export(max(paths, key=lambda path: path.stat().st_mtime).parent)
-    return add_site_rules(state, read_shared_export(state, tag=tag, is_offline=is_offline))
-
-
 def monitor_model(
-    state: SiteState,
-    export: Export,
+    served: ServedModel,
     *,
     window: timedelta,
     end_time: datetime | None = None,
@@ -59,13 +43,14 @@ def monitor_model(
     report_progress: ProgressCallback = ignore_progress,
 ) -> MonitoringReport:
     """A probability without one of `thresholds` alerts from its earlier rows' mean prediction."""
-    configuration = state.read_configuration()
+    export, configuration = served.export, served.configuration
     configuration.policy.check_encoder(export.definition)
     predictor = Predictor(export, device=configuration.resources.device, report_progress=report_progress)
     trained_tasks = predictor.select_trained_tasks(())
     tasks = {name: task for name, task in trained_tasks.items() if configuration.policy.allows_task(name)}
     if not tasks:
         raise ConfigurationError(f"allowed_tasks has none of the trained tasks {', '.join(trained_tasks)}")
+    warn_of_unused_labels(served.unusable_labels)
     task_names = map_prediction_names(tasks)
     settings = {name: tasks[task] for name, task in task_names.items()}
     label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
@@ -83,7 +68,8 @@ def monitor_model(
         for (name,), rows in windows.drop_nulls("window").group_by("task", maintain_order=True):
             if index_path is None and (paths := list_label_files(reader.directory, task_names[name])):
                 rows = rows.join(reader.read_label_rows(paths), ROW_KEY, "semi")  # Omit other tasks' rows.
-            if settings[name].type == "time_to_event":  # A recent row's outcome is known only if it occurred.
+            # A recent row's time to an event is known only if the event has occurred.
+            if settings[name].type == "time_to_event" or task_names[name] in served.unusable_labels:
                 rows = rows.with_columns(label=pl.lit(None, pl.Float32))
             changes[name] = compare_predictions(
                 rows, thresholds.get(name), is_probability=name not in label_stds

@@ -12,6 +12,7 @@ import numpy as np
 from mtfed.codec import Model
 from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import compute_fingerprint
+from mtfed.data.rules.selection import read_directory_rules
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -29,6 +30,7 @@ from mtfed.site.rounds.admission import Admission
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.permitted_data import PermittedData, create_read_policy, load_permitted_data
+from mtfed.site.schema_history import record_accepted_mapping, record_schema
 from mtfed.site.state import SiteState
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
@@ -228,7 +230,7 @@ class SiteTrainer:
 
 
 class TrainerCache:
-    """Rebuilds the trainer when site.toml, the data files, the federation's tasks or its model change."""
+    """Rebuilds the trainer when site.toml, the rules, the data, the tasks or the definition change."""
 
     def __init__(self, state: SiteState, ledger_file: LedgerFile) -> None:
         self.admission: Admission | None = None
@@ -256,6 +258,8 @@ class TrainerCache:
                 configuration,
                 has_budget,
                 compute_fingerprint(configuration.data_directory, create_read_policy(configuration.policy)),
+                # The proposals in the state directory follow from the data, and the load itself writes them.
+                read_directory_rules(configuration.data_directory, self._state.rules_path).stated,
                 definition,
                 tasks,
             )
@@ -265,11 +269,13 @@ class TrainerCache:
         )
         if inputs != self._inputs or (retries_failure and is_retriable):
             self._inputs, self._result, self.admission = inputs, None, None
+            record_schema(self._state, definition.features, tasks)
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):
                     data = load_permitted_data(
                         self._state, configuration, definition, tasks, ledger_file=self._ledger_file
                     )
+                record_accepted_mapping(self._state, definition.features, data.dataset)
                 self.admission, self.policy = data.admission, configuration.policy
                 self._result = SiteTrainer(configuration, definition, data)
             except DeclineError as error:

@@ -1,6 +1,7 @@
 """`labels/<task>/definition.json`: which definition a task's labels come from, and from which events."""
 
 import functools
+from collections.abc import Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import Literal
@@ -8,6 +9,7 @@ from typing import Literal
 from mtfed.data.meds.directory import find_task_directory, list_label_files, list_task_directories
 from mtfed.data.store.batches import read_record
 from mtfed.protocol.base import Count, Digest, Struct
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.task_definitions.documents import decode_definition
 from mtfed.protocol.task_definitions.syntax import parse_expression
 
@@ -73,6 +75,27 @@ class DerivationRecord(Struct, frozen=True, kw_only=True):
 
 def read_derivation(directory: Path, task: str) -> DerivationRecord | None:
     return read_record(find_task_directory(directory, task) / DEFINITION_FILE, DerivationRecord)
+
+
+def find_definition_conflicts(
+    directory: Path, tasks: Mapping[str, TaskSettings], latest_tasks: Mapping[str, TaskSettings] = {}
+) -> dict[str, str]:
+    """Return why the labels in `directory` are not those of a version with `tasks`, by task.
+
+    Labels that do not state their definition count as those of the federation's `latest_tasks`.
+    """
+    conflicts = {}
+    for name, task in tasks.items():
+        latest, record = latest_tasks.get(name, task), read_derivation(directory, name)
+        if record and task.definition and record.hash != task.definition:
+            conflicts[name] = (
+                f"its labels have definition {record.hash[:12]}, but the version has {task.definition[:12]}"
+            )
+        elif task.list_forbidden_changes(latest) or (
+            latest.definition != task.definition and not (record and task.definition)
+        ):
+            conflicts[name] = "the federation has changed its definition since this version"
+    return conflicts
 
 
 def list_derived_tasks(directory: Path) -> list[str]:

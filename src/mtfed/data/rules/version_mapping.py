@@ -1,0 +1,219 @@
+"""The mapping by which a version reads events, after the schema or code_mapping.csv has changed.
+
+A mapping converts to one schema, and its file does not say to which. So where a line may have been written
+for another schema than the version's, the version gets a pinned line in its place: an accepted one, or else
+a refusal. journal/served-model.md has the reasons.
+"""
+
+import functools
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.codes import CodeMatcher
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.records import MappingRecord
+from mtfed.data.rules.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_spelling
+from mtfed.protocol.definition import FeatureSpec
+
+_SCALING_TOLERANCE = 0.2
+"""In stds. A schema that is derived again from the same unit differs by less in the mean and the std."""
+
+
+class SchemaMapping:
+    """A mapping, and the schema to which it converts."""
+
+    def __init__(self, features: Sequence[FeatureSpec], records: Sequence[MappingRecord]) -> None:
+        self.features, self.records = features, records
+        self._matcher = CodeMatcher(features)
+
+    def find_spec(self, code: str | None) -> FeatureSpec | None:
+        index = self._matcher.find_index(code) if code else None
+        return None if index is None else self.features[index]
+
+    def get_lines(self, local_code: str) -> list[MappingRecord]:
+        """Return the lines of all spellings of `local_code`, or else one that changes nothing."""
+        default = MappingRecord(local_code=local_code, code=local_code)
+        return self._lines.get(normalize_spelling(local_code), [default])
+
+    def list_specs(self, lines: Sequence[MappingRecord]) -> list[FeatureSpec]:
+        return list(dict.fromkeys(filter(None, (self.find_spec(line.code) for line in lines))))
+
+    def find_conversion(self, local_code: str, unit: str) -> tuple[FeatureSpec, float, float] | None:
+        """Return the spec, the factor and the offset of a value in the normalized `unit`, if it is read."""
+        lines = {line.local_unit: line for line in self.get_lines(local_code)}
+        line = lines.get(unit) or lines.get("") or MappingRecord(local_code=local_code, code=local_code)
+        spec = self.find_spec(line.code)
+        return (spec, line.factor, line.offset) if spec and not line.refusal else None
+
+    @functools.cached_property
+    def _lines(self) -> dict[str, list[MappingRecord]]:
+        lines: dict[str, list[MappingRecord]] = {}
+        for record in self.records:
+            lines.setdefault(normalize_spelling(record.local_code), []).append(record)
+        return lines
+
+
+@dataclass
+class PinnedLines:
+    lines: list[MappingRecord] = field(default_factory=list)
+    unchecked_codes: list[str] = field(default_factory=list)
+    """The local codes that keep their accepted lines until the site's data is checked with the edit."""
+
+    def add_lines(self, lines: Sequence[MappingRecord]) -> None:
+        self.lines += (replace(line, is_pinned=True) for line in lines)
+
+
+def pin_site_lines(
+    features: Sequence[FeatureSpec], current: SchemaMapping, accepted: Sequence[SchemaMapping]
+) -> PinnedLines:
+    """Return the lines that a version with `features` needs in place of those of the `current` mapping.
+
+    `accepted` has the mappings with which the site's data has fitted each schema, newest first.
+    """
+    version, result = SchemaMapping(features, current.records), PinnedLines()
+    changed_codes = [
+        spec.code for spec in features if not _has_same_meaning(spec, current.find_spec(spec.code))
+    ]
+    for local_code in _list_local_codes([current, *accepted], changed_codes):
+        lines = current.get_lines(local_code)
+        known_lines = [*lines, *(line for item in accepted for line in item.get_lines(local_code))]
+        if not (specs := version.list_specs([*known_lines, MappingRecord(local_code="", code=local_code)])):
+            continue
+        codes = {local_code, *filter(None, (line.code for line in known_lines))}
+        compatible = [
+            item
+            for item in (current, *accepted)
+            if all(_has_same_meaning(version.find_spec(code), item.find_spec(code)) for code in codes)
+        ]
+        if current in compatible:
+            if compatible[1:] and _find_changed_conversion(local_code, compatible[1], current):
+                result.add_lines(compatible[1].get_lines(local_code))
+                result.unchecked_codes.append(local_code)
+        elif current.list_specs(lines) or not all(current.find_spec(spec.code) for spec in specs):
+            result.add_lines(_select_former_lines(local_code, version, current, accepted, compatible, specs))
+        # Otherwise the schema still has the code, and the site has stopped reading `local_code` as it.
+    return result
+
+
+def _select_former_lines(
+    local_code: str,
+    version: SchemaMapping,
+    current: SchemaMapping,
+    accepted: Sequence[SchemaMapping],
+    compatible: Sequence[SchemaMapping],
+    specs: Sequence[FeatureSpec],
+) -> list[MappingRecord]:
+    """Return the lines for a `local_code` whose code has changed in the schema."""
+    current_lines = current.get_lines(local_code)
+    for item in compatible:
+        lines = item.get_lines(local_code)
+        # If the same lines have fitted another unit, the source has changed, or they were written in advance.
+        is_ambiguous = any(
+            _clear_pins(other.get_lines(local_code)) == _clear_pins(lines)
+            and (other_spec := other.find_spec(spec.code))
+            and not _has_similar_scaling(spec, other_spec)
+            for other in accepted[: accepted.index(item)]
+            for spec in version.list_specs(lines)
+        )
+        if version.list_specs(lines) and not is_ambiguous:
+            return lines
+    current_specs = [(spec, current.find_spec(spec.code)) for spec in version.list_specs(current_lines)]
+    if current_specs and all(other and _has_similar_scaling(spec, other) for spec, other in current_specs):
+        return current_lines
+    spec = current_specs[0][0] if current_specs else specs[0]
+    cause = (
+        f"the schema has changed {spec.code!r}, and the site has no line that is known to fit this version"
+    )
+    return _create_refusal(local_code, spec, f"{cause}; use a later version")
+
+
+def pin_directory_lines(
+    features: Sequence[FeatureSpec], mapping: CodeMapping, exported: Sequence[MappingRecord] | None
+) -> list[MappingRecord]:
+    """Return the lines that an export needs in place of those of a directory's `mapping`.
+
+    `exported` is the mapping of the site that wrote the export, if a site did.
+    """
+    current, result = SchemaMapping(features, mapping.list_records()), PinnedLines()
+    reference = SchemaMapping(features, exported or ())
+    for local_code in _list_local_codes([current, reference], ()):
+        lines = reference.get_lines(local_code)
+        if any(line.is_pinned for line in lines):
+            result.add_lines(lines)
+        elif exported is not None and (spec := _find_changed_conversion(local_code, reference, current)):
+            advice = "export the version again with `mtfed site export`"
+            cause = (
+                f"{MAPPING_FILE} converts it otherwise than the export's mapping, perhaps for a later schema"
+            )
+            refusal = _create_refusal(local_code, spec, f"{cause}; {advice}")
+            has_stated_unit = reference.find_conversion(local_code, _get_unit(spec)) == (spec, 1, 0)
+            result.add_lines(refusal if has_stated_unit else refusal[-1:])
+        elif exported is None and (spec := next(_iterate_reconverted_specs(local_code, current), None)):
+            cause = f"{MAPPING_FILE} converts it from {spec.unit!r}, which is already this version's unit"
+            advice = "use `mtfed site export`, or mark the line as verified if the events state a wrong unit"
+            result.add_lines(_create_refusal(local_code, spec, f"{cause}; {advice}")[-1:])
+    return result.lines
+
+
+def _iterate_reconverted_specs(local_code: str, mapping: SchemaMapping) -> Iterator[FeatureSpec]:
+    for line in mapping.get_lines(local_code):
+        spec, converts = mapping.find_spec(line.code), (line.factor, line.offset) != (1, 0)
+        if spec and spec.unit and converts and not line.is_verified and line.local_unit == _get_unit(spec):
+            yield spec
+
+
+def _create_refusal(local_code: str, spec: FeatureSpec, cause: str) -> list[MappingRecord]:
+    """Return a line for the values that state the unit of `spec`, if it has one, and then a refusal."""
+    line = MappingRecord(local_code=local_code, code=spec.code)
+    if spec.mean is None:
+        return [line]
+    unit = _get_unit(spec)
+    return [replace(line, local_unit=unit)] * bool(unit) + [replace(line, refusal=cause)]
+
+
+def _list_local_codes(mappings: Sequence[SchemaMapping], other_codes: Sequence[str]) -> list[str]:
+    """Return one spelling of each."""
+    codes = [*other_codes, *(record.local_code for item in mappings for record in item.records)]
+    return list({normalize_spelling(code): code for code in codes}.values())
+
+
+def _find_changed_conversion(local_code: str, old: SchemaMapping, new: SchemaMapping) -> FeatureSpec | None:
+    """Return the spec of a value that both mappings read, but with another factor or offset."""
+    old_units = {line.local_unit for line in old.get_lines(local_code)}
+    for unit in sorted(old_units | {line.local_unit for line in new.get_lines(local_code)}):
+        before, after = old.find_conversion(local_code, unit), new.find_conversion(local_code, unit)
+        if before and after and before[0].code == after[0].code and before[1:] != after[1:]:
+            spec = before[0]
+            was_refused = unit not in old_units and before[1:] == (1, 0) and spec.unit
+            if not (was_refused and unit not in ("", _get_unit(spec))):
+                return spec
+    return None
+
+
+def _clear_pins(lines: Sequence[MappingRecord]) -> list[MappingRecord]:
+    return [replace(line, is_pinned=False) for line in lines]
+
+
+def _has_same_meaning(first: FeatureSpec | None, second: FeatureSpec | None) -> bool:
+    """Without two stated units, another scaling may stand for another unit."""
+    if first is None or second is None:
+        return first is second
+    has_same_unit = bool(first.unit and second.unit) and _get_unit(first) == _get_unit(second)
+    return has_same_unit or (first.mean, first.std) == (second.mean, second.std)
+
+
+def _has_similar_scaling(first: FeatureSpec, second: FeatureSpec) -> bool:
+    if _has_same_meaning(first, second):
+        return True
+    if (first.unit and second.unit) or first.mean is None or second.mean is None:
+        return False
+    assert first.std is not None and second.std is not None
+    return max(abs(first.mean - second.mean), abs(first.std - second.std)) < _SCALING_TOLERANCE * first.std
+
+
+def _get_unit(spec: FeatureSpec) -> str:
+    return normalize_unit(spec.unit or "")

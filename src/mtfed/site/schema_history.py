@@ -1,0 +1,63 @@
+"""The latest schema and tasks, and the mapping with which the site's data has fitted each schema."""
+
+import logging
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from mtfed.data.dataset import SiteDataset
+from mtfed.data.rules.records import MappingRecord
+from mtfed.protocol.base import Name, Struct
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import StorageError
+from mtfed.protocol.learning import TaskSettings
+from mtfed.site.state import SiteState, StateFile, StateVersion, encode_file, read_recomputable_file
+from mtfed.storage.files import write_atomically
+
+_logger = logging.getLogger(__name__)
+
+
+class AcceptedMapping(Struct, frozen=True, kw_only=True):
+    features: tuple[FeatureSpec, ...]
+    mapping: tuple[MappingRecord, ...]
+
+
+class SchemaHistory(StateFile, frozen=True, kw_only=True):
+    """Without an entry for its schema, a version refuses the values whose unit is in doubt."""
+
+    format_version: StateVersion = 3
+    features: tuple[FeatureSpec, ...]
+    tasks: dict[Name, TaskSettings]
+    """Both are the federation's latest ones that the site has heard of."""
+    accepted: tuple[AcceptedMapping, ...] = ()
+    """One for each schema, newest first."""
+
+
+def read_schema_history(state: SiteState) -> SchemaHistory | None:
+    return read_recomputable_file(state.schema_history_path, SchemaHistory)
+
+
+def record_schema(
+    state: SiteState, features: tuple[FeatureSpec, ...], tasks: Mapping[str, TaskSettings]
+) -> None:
+    stored = read_schema_history(state)
+    history = SchemaHistory(features=features, tasks=dict(tasks), accepted=stored.accepted if stored else ())
+    _write_history(state, history, stored)
+
+
+def record_accepted_mapping(
+    state: SiteState, features: tuple[FeatureSpec, ...], dataset: SiteDataset
+) -> None:
+    """Call it after `record_schema`, with a `dataset` that has passed its inspection under `features`."""
+    if dataset.rules and (stored := read_schema_history(state)) and stored.features == features:
+        others = (item for item in stored.accepted if item.features != features)
+        entry = AcceptedMapping(features=features, mapping=dataset.rules.mapping)
+        _write_history(state, replace(stored, accepted=(entry, *others)), stored)
+
+
+def _write_history(state: SiteState, history: SchemaHistory, stored: SchemaHistory | None) -> None:
+    if history != stored:
+        try:
+            write_atomically(state.schema_history_path, encode_file(history))
+        except (StorageError, OSError) as error:  # The site can still train.
+            _logger.warning("cannot record the schema and the mapping for `mtfed serve`: %s", error)
