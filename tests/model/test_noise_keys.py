@@ -60,3 +60,18 @@ def test_only_a_simulation_draws_the_same_noise_for_another_base_model(tmp_path,
         for item in (inputs, dataclasses.replace(inputs, base_model_hash="0" * 64))
     )
     assert list(map(np.array_equal, list_parts(first), list_parts(second))) == [has_paired_noise] * 3
+
+
+@pytest.mark.parametrize("has_masks", [False, True])
+def test_without_masks_a_repeated_round_gives_no_second_estimate(tmp_path, has_masks):
+    """Under masks, only new noise covers the difference of two sums."""
+    definition, model = define_federation(tmp_path)
+    directive = create_directive(
+        ["level"], encoder_noise_variances={"level": 1.0}, shares_validation_noise=has_masks
+    )
+    trainer = create_trainer(definition, create_site_dataset(100), minimum_subject_count=11)
+    first, second = (
+        trainer.train_round(create_round(model, directive, round_number=number, has_paired_noise=False))
+        for number in (1, 2)
+    )
+    assert list(map(np.array_equal, list_parts(first), list_parts(second))) == [not has_masks] * 3

@@ -109,8 +109,13 @@ class RoundContext:
         if self.has_budget:
             return derive_key(self.secret_seed, "private training", round_number)
         # The hash would make two simulations that differ in one bit, as on two CPUs, draw different noise.
-        model_hash = "" if self.inputs.has_paired_noise else self.inputs.base_model_hash
-        return derive_key(self.secret_seed, "training", round_number, model_hash)
+        if self.inputs.has_paired_noise:
+            return derive_key(self.secret_seed, "training", round_number, "")
+        model_hash = self.inputs.base_model_hash
+        if self.inputs.is_masked or self.directive.shares_validation_noise:
+            return derive_key(self.secret_seed, "training", round_number, model_hash)
+        # The coordinator reads this update, and could average those of a round that it refuses and repeats.
+        return derive_key(self.secret_seed, "unmasked", model_hash, encode(self.directive.finishing_states))
 
     @property
     def class_minimum(self) -> int:
