@@ -3,10 +3,16 @@
 import asyncio
 import functools
 import os
+import sys
+import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from mtfed.protocol.base import T
+
+_cpu_clocks: dict[int, int] = {}
+"""The thread's clock ID, by process ID."""
 
 
 async def run_computation(function: Callable[[], T]) -> T:
@@ -17,7 +23,18 @@ async def run_computation(function: Callable[[], T]) -> T:
     return await asyncio.get_running_loop().run_in_executor(_get_executor(os.getpid()), function)
 
 
+def measure_cpu_seconds() -> tuple[float, float]:
+    """Return the CPU time of that thread, and that of all threads but the caller's, such as its pools."""
+    clock = _cpu_clocks.get(os.getpid())
+    return 0.0 if clock is None else time.clock_gettime(clock), time.process_time() - time.thread_time()
+
+
+def _register_cpu_clock() -> None:
+    if sys.platform == "linux":
+        _cpu_clocks[os.getpid()] = time.pthread_getcpuclockid(threading.get_ident())
+
+
 @functools.cache
 def _get_executor(process_id: int) -> ThreadPoolExecutor:
     """Cached by `process_id`, because a forked process does not inherit the thread."""
-    return ThreadPoolExecutor(1, thread_name_prefix=f"compute-{process_id}")
+    return ThreadPoolExecutor(1, thread_name_prefix=f"compute-{process_id}", initializer=_register_cpu_clock)

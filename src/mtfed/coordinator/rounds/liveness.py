@@ -30,6 +30,8 @@ SILENCE_TIMEOUT_SECONDS = 13.0
 RECONNECT_TIMEOUT_SECONDS = 3.0
 """A site is absent this long after its connection closed, unless it has reached any replica again."""
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
+_STARTUP_PHASES = (Phase.CONNECTING, Phase.LOADING, Phase.LONG_LOAD)
+_ROUND_PHASES = (Phase.TRAINING, Phase.UPLOADING)
 _TRAINING_DECLINE_REASONS = (
     DeclineReason.POLICY,
     DeclineReason.TRAINING_ERROR,
@@ -52,6 +54,8 @@ class Backoff(Struct, frozen=True, kw_only=True, array_like=True):
     """The last round that waited for the site and got no update."""
     miss_count: int = 0
     ends_at: float = -math.inf
+    overrun_seconds: float = math.inf
+    """If that miss did not count: for how much of its round the site still worked on an earlier one."""
 
 
 class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
@@ -101,6 +105,8 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """When its last heartbeat is answered, at the latest."""
     peak_kilobits_per_second: float = 0.0
     """A decaying maximum of `uplink_kilobits_per_second`, which a busy replica lowers for every site."""
+    overrun: tuple[int, float] = (0, 0.0)
+    """The last round during which it worked on an earlier one, and that round's age when it last did."""
 
     @property
     def sent_at(self) -> float:
@@ -200,10 +206,12 @@ class LivenessTable:
             ready_at = min(ready_at, context.round_opened_at)
         elif previous.expires_at < context.round_opened_at:
             ready_at = now
-        elif phase not in (Phase.CONNECTING, Phase.LOADING):
+        elif phase not in _STARTUP_PHASES:
             ready_at = min(ready_at, now)
         installed_version = caller.known_version.version if caller.known_version else None
         is_catching_up = phase in _CATCH_UP_PHASES and (installed_version or 0) < context.latest_version - 1
+        has_overrun = phase in _ROUND_PHASES and (installed_version or 0) < context.latest_version
+        overrun = (context.round_number, now - context.round_opened_at) if has_overrun else previous.overrun
         rate = uplink_kilobits_per_second or previous.uplink_kilobits_per_second
         decay = 0.5 ** (max(now - previous.seen_at, 0) / _PEAK_RATE_HALF_LIFE_SECONDS)
         transfer_ends_at = previous.transfer_ends_at
@@ -227,6 +235,7 @@ class LivenessTable:
             release=caller.release,
             installed_version=installed_version,
             catch_up_round=context.round_number if is_catching_up else previous.catch_up_round,
+            overrun=overrun,
             uplink_kilobits_per_second=rate,
             peak_kilobits_per_second=max(decay * previous.peak_kilobits_per_second, rate or 0.0),
             observer_id=self.observer_id,

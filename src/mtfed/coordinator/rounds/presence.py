@@ -4,6 +4,8 @@ At the fixed pace a process is present until it times out. At continuous pace, w
 delays training, it is present only until its next request is overdue. See journal/early-sealing.md.
 """
 
+import math
+
 from mtfed.coordinator.rounds.liveness import (
     Backoff,
     LivenessTable,
@@ -37,7 +39,7 @@ def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: fl
     has_answered = (
         process.handled_round >= context.round_number or process.declined_round == context.round_number
     )
-    if has_answered or process.phase.is_blocked:
+    if has_answered or process.phase is Phase.STALLED:
         return False
     if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
         return True
@@ -74,22 +76,43 @@ def is_overdue(process: ProcessRecord, context: RoundContext, *, transfer_second
     )
 
 
+def is_starved(backoff: Backoff) -> bool:
+    """Whether the site has missed so often that the round after its `backoff` waits as at the fixed pace."""
+    return backoff.miss_count == len(_BACKOFF_FACTORS)
+
+
 def compute_backoff(
-    table: LivenessTable, site_id: str, context: RoundContext, *, wait_seconds: float, is_slow: bool = False
+    table: LivenessTable,
+    site_id: str,
+    context: RoundContext,
+    *,
+    wait_seconds: float,
+    is_slow: bool = False,
+    is_past_deadline: bool = False,
 ) -> Backoff | None:
     """Return the backoff of a site that a round awaited in vain for `wait_seconds` after its last receipt.
 
     A wait for a catch-up or a startup is no miss, because a backoff would put the site further behind.
     Neither is a wait, after an outage of this replica, for a site that was already absent. A first miss
-    does not count the time in which the site was silent, so one absence costs no round after its end.
-    A site that `is_slow` has already delayed earlier rounds.
+    does not count the time in which the site was silent, so one absence or stall costs no round after its
+    end. A site that `is_slow` has already delayed earlier rounds.
+
+    A site that began the round late, because it could not interrupt its work on a closed one, has not had
+    the time until the deadline. It gets the next round too, for as long as that delay shrinks.
     """
     processes, wait_started_at = table.list_processes([site_id]), context.now - wait_seconds
     if all(item.expires_at < wait_started_at for item in processes) or (
         not is_slow and any(_is_preparing(item, context) for item in processes)
     ):
         return None
-    miss_count = max(table.get_backoff(site_id).miss_count + 1, REPEATED_MISS_COUNT * is_slow)
+    previous = table.get_backoff(site_id)
+    overrun_seconds = max(_get_overrun_seconds(item, context) for item in processes)
+    tolerance = READINESS_TOLERANCE_SECONDS
+    if is_past_deadline and tolerance < overrun_seconds < previous.overrun_seconds - tolerance:
+        return Backoff(
+            missed_round=context.round_number, miss_count=previous.miss_count, overrun_seconds=overrun_seconds
+        )
+    miss_count = max(previous.miss_count + 1, REPEATED_MISS_COUNT * is_slow)
     miss_count = min(miss_count, len(_BACKOFF_FACTORS))
     if miss_count == 1:
         awaited = [item for item in processes if item.first_seen_at <= wait_started_at]
@@ -104,7 +127,7 @@ def compute_backoff(
 
 def _has_regular_requests(process: ProcessRecord) -> bool:
     """Imports, compilation and reads of the data can block a site's event loop."""
-    return process.delivered_round > 0 and process.phase is not Phase.LOADING
+    return process.delivered_round > 0 and process.phase not in (Phase.LOADING, Phase.LONG_LOAD)
 
 
 def _is_starting(process: ProcessRecord, time: float) -> bool:
@@ -118,7 +141,13 @@ def _is_preparing(process: ProcessRecord, context: RoundContext) -> bool:
     return is_running(process, context) and (was_starting or process.catch_up_round == context.round_number)
 
 
+def _get_overrun_seconds(process: ProcessRecord, context: RoundContext) -> float:
+    round_number, seconds = process.overrun
+    return seconds if round_number == context.round_number and is_running(process, context) else 0.0
+
+
 def _get_silent_seconds(process: ProcessRecord, now: float) -> float:
-    """Return the time since the last request of a process that is overdue or stalled, or else 0."""
-    is_silent = process.is_disconnected or now >= process.due_at or process.phase.is_blocked
-    return now - process.seen_at if is_silent else 0.0
+    """Return the time since the last request of an overdue process. A stall has no known start."""
+    if process.is_disconnected or now >= process.due_at:
+        return now - process.seen_at
+    return math.inf if process.phase is Phase.STALLED else 0.0

@@ -166,10 +166,16 @@ class RoundMachine:
 
     def _create_seal(self, context: RoundContext, elapsed_seconds: float) -> Seal:
         backoffs = {}
+        is_past_deadline = context.now - context.round_opened_at >= self.plan.settings.deadline_seconds
         for site_id, seconds in self._wait_seconds.items():
             is_slow = self._is_slow(site_id, context) and self._pace.is_always_slow(site_id)
             if backoff := presence.compute_backoff(
-                self._table, site_id, context, wait_seconds=seconds, is_slow=is_slow
+                self._table,
+                site_id,
+                context,
+                wait_seconds=seconds,
+                is_slow=is_slow,
+                is_past_deadline=is_past_deadline,
             ):
                 backoffs[site_id] = backoff
         self._history.slow_round_counts.update(self._slow_sites)
@@ -194,7 +200,7 @@ class RoundMachine:
             return False
         if not (processes := table.list_processes([site_id])) and context.is_recovering:
             return True
-        if self._is_continuous:
+        if self._is_continuous and not self._is_starved(site_id):
             processes = [process for process in processes if not self._is_absent(process, context)]
             if table.has_site(site_id) and not processes:
                 return False
@@ -237,7 +243,10 @@ class RoundMachine:
 
     def _is_needed(self, site_id: str) -> bool:
         has_rare_task = not self._rare_tasks.isdisjoint(self.plan.members[site_id].label_counts)
-        return has_rare_task or self._lacks_head_quorum(site_id)
+        return has_rare_task or self._lacks_head_quorum(site_id) or self._is_starved(site_id)
+
+    def _is_starved(self, site_id: str) -> bool:
+        return presence.is_starved(self._table.get_backoff(site_id))
 
     def _lacks_head_quorum(self, site_id: str) -> bool:
         quorums, tasks = self.plan.quorums.heads, self.plan.members[site_id].label_counts

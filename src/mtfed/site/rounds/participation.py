@@ -161,6 +161,7 @@ class Participation:
                 with translate_errors(DeclineReason.TRAINING_ERROR):
                     report_batch = functools.partial(self._report_batch, assignment.round_number)
                     result = add_evaluation(result, self._state, trainer, assignment, report_batch)
+            self._report_batch(assignment.round_number)
             reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
             return result
 
@@ -172,7 +173,8 @@ class Participation:
                     self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
                 return pending
 
-        self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
+        subject = f"a training batch of round {assignment.round_number}"
+        self._progress.enter_phase(Phase.TRAINING, subject, deadline=deadline)
         result = await run_computation(train_model)
         self._enter_upload_phase(assignment.round_number)
         pending = await run_computation(store_update)

@@ -15,20 +15,28 @@ from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import FIRST_HEARTBEAT_SECONDS, HEARTBEAT_SECONDS, HeartbeatRequest, Phase
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.client import SiteClient
+from mtfed.site.compute import measure_cpu_seconds
 from mtfed.site.rounds.key_holding import KeyHolding
 
 COMPUTATION_TIMEOUT_SECONDS = 10.0
-"""Loading or training that reports no progress for this long is stalled."""
-_MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
+"""Loading or training that neither reports progress nor uses the CPU for this long is stalled."""
+_MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 600.0
+_COMPUTATION_PHASES = (Phase.LOADING, Phase.TRAINING)
+_THREAD_CPU_FRACTION, _POOL_CPU_FRACTION = 0.005, 0.1
+"""A site computes if its compute thread, or its other threads together, use this much of one core."""
+_CPU_SAMPLE_SECONDS = 0.5
 _TRANSFER_TIMEOUT_SECONDS = 30.0
 _LOAD_TIMEOUT_SECONDS = 120.0
-"""A load that has read a part this recently is long, and not stalled. No round waits for either."""
+"""A load that has read a part this recently is not stalled."""
 
 _logger = logging.getLogger(__name__)
 
 
 class PhaseTracker:
-    """The current phase, and when it last advanced. `report_progress` can be called from any thread."""
+    """The current phase, and when it last advanced: by a report of progress, or by using the CPU.
+
+    `report_progress` and `report_loaded_part` can be called from any thread, and the rest from one.
+    """
 
     def __init__(self) -> None:
         self.phase = Phase.IDLE
@@ -38,19 +46,24 @@ class PhaseTracker:
         """After this `time.monotonic`, a download is reported as a catch-up, for which no round waits."""
         self._subject = ""
         self._progress_time = time.monotonic()
-        self._longest_batch_seconds = 0.0
-        self._loaded_part_time = -math.inf
+        self._longest_pause_seconds = defaultdict[Phase, float](float)
+        self._has_loaded_part = False
+        self._deadline = math.inf
+        self._cpu_sample = (self._progress_time, *measure_cpu_seconds())
         self._idle_time = self._phase_time = self._progress_time
         self._phase_seconds = defaultdict[str, float](float)
         self._is_busy = asyncio.Event()
 
-    def enter_phase(self, phase: Phase, subject: str = "") -> None:
-        """`subject` tells the site's operator what the phase waits for. It does not leave the site."""
+    def enter_phase(self, phase: Phase, subject: str = "", *, deadline: float = math.inf) -> None:
+        """`subject` tells the site's operator what the phase waits for. It does not leave the site.
+
+        After the monotonic `deadline` the use of the CPU is no progress, so an endless loop is a stall too.
+        """
         self.report_progress()
         self._record_phase_time()
         if self.phase is Phase.IDLE:
             self._idle_time = self._progress_time
-        self.phase, self._subject, self._loaded_part_time = phase, subject, -math.inf
+        self.phase, self._subject, self._deadline, self._has_loaded_part = phase, subject, deadline, False
         if phase is Phase.IDLE:
             self._is_busy.clear()
         else:
@@ -66,41 +79,51 @@ class PhaseTracker:
             self._phase_seconds.clear()
 
     def report_progress(self) -> None:
-        now = time.monotonic()
-        if self.phase is Phase.TRAINING:
-            self._longest_batch_seconds = max(self._longest_batch_seconds, now - self._progress_time)
-        self._progress_time = now
+        self._end_pause()
 
     def report_loaded_part(self) -> None:
-        self._loaded_part_time = time.monotonic()
+        self._has_loaded_part = True
+        self._end_pause()
+
+    def _end_pause(self) -> None:
+        now, pauses = time.monotonic(), self._longest_pause_seconds
+        pauses[self.phase] = max(pauses[self.phase], now - self._progress_time)
+        self._progress_time = now
 
     @property
     def reported_phase(self) -> Phase:
-        if self.is_stalled:
-            is_loading = time.monotonic() - self._loaded_part_time < _LOAD_TIMEOUT_SECONDS
-            return Phase.LONG_LOAD if is_loading else Phase.STALLED
-        is_behind = self.phase is Phase.DOWNLOADING and time.monotonic() >= self.awaited_until
+        now = time.monotonic()
+        self._sample_cpu_time(now)
+        if now - self._progress_time > self._get_timeout_seconds():
+            return Phase.STALLED
+        if self.phase is Phase.LOADING and now - self._phase_time > COMPUTATION_TIMEOUT_SECONDS:
+            return Phase.LONG_LOAD
+        is_behind = self.phase is Phase.DOWNLOADING and now >= self.awaited_until
         return Phase.CATCHING_UP if is_behind else self.phase
+
+    def _sample_cpu_time(self, now: float) -> None:
+        sample_time, previous_thread_seconds, previous_pool_seconds = self._cpu_sample
+        if now - sample_time < _CPU_SAMPLE_SECONDS or now >= self._deadline:
+            return
+        _, thread_seconds, pool_seconds = self._cpu_sample = (now, *measure_cpu_seconds())
+        if thread_seconds - previous_thread_seconds >= _THREAD_CPU_FRACTION * (now - sample_time):
+            self._end_pause()
+        elif pool_seconds - previous_pool_seconds >= _POOL_CPU_FRACTION * (now - sample_time):
+            self._progress_time = now  # It may be background work, so it does not lengthen the timeout.
 
     def _report_transfer_progress(self) -> None:
         """A transfer in the background is no evidence that a computation advances."""
-        if self.phase not in (Phase.LOADING, Phase.TRAINING):
+        if self.phase not in _COMPUTATION_PHASES:
             self.report_progress()
 
-    @property
-    def is_stalled(self) -> bool:
-        """The timeout of training adapts to the longest batch that this process has seen."""
-        match self.phase:
-            case Phase.IDLE:
-                return False
-            case Phase.LOADING:
-                timeout_seconds = COMPUTATION_TIMEOUT_SECONDS
-            case Phase.TRAINING:
-                timeout_seconds = max(2 * self._longest_batch_seconds, COMPUTATION_TIMEOUT_SECONDS)
-                timeout_seconds = min(timeout_seconds, _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS)
-            case _:
-                timeout_seconds = _TRANSFER_TIMEOUT_SECONDS
-        return time.monotonic() - self._progress_time > timeout_seconds
+    def _get_timeout_seconds(self) -> float:
+        """That of a computation adapts to its longest pause so far, such as a wait for a disk or a device."""
+        if self.phase not in _COMPUTATION_PHASES:
+            return math.inf if self.phase is Phase.IDLE else _TRANSFER_TIMEOUT_SECONDS
+        return max(
+            _LOAD_TIMEOUT_SECONDS if self._has_loaded_part else COMPUTATION_TIMEOUT_SECONDS,
+            min(2 * self._longest_pause_seconds[self.phase], _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS),
+        )
 
     def describe_stall(self) -> str | None:
         if self.reported_phase is not Phase.STALLED:
