@@ -27,6 +27,7 @@ from mtfed.learning.linear_algebra import (
     multiply_arrays,
     orthonormalize_vectors,
 )
+from mtfed.learning.row_weights import estimate_largest_weight
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import Attendance, TaskSettings, TaskState
@@ -82,6 +83,7 @@ _BUDGET_PRIOR_WEIGHT = 0.3
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
 _MAXIMUM_UNIT_FACTOR = 8.0
 """At this factor, a regression's bound is about that of the standardized labels themselves."""
+_MAXIMUM_OUTCOME_FACTOR = 16.0
 _NORM_CHANGE_VARIANCE = 0.06
 """The expected square of the relative change of the embeddings' mean norm in one round."""
 _MAXIMUM_NORM_RATIO = 2.0
@@ -195,8 +197,8 @@ def _adapt_unit_factor(plan: RoundPlan, output: str, state: TaskState, terms: Ta
     excess = float(terms["clipped_sum"])
     change = math.sqrt(math.sqrt((abs(excess) if is_continuous else max(excess, 0)) / target))
     factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
-    limit = _MAXIMUM_UNIT_FACTOR if is_continuous else min(state.row_ratio, _MAXIMUM_UNIT_FACTOR)
-    return max(min(factor, limit), 1.0)
+    outcome_limit = min(estimate_largest_weight(state.row_ratio), _MAXIMUM_OUTCOME_FACTOR)
+    return max(min(factor, _MAXIMUM_UNIT_FACTOR if is_continuous else outcome_limit), 1.0)
 
 
 def _update_head(

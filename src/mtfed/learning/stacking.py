@@ -21,7 +21,8 @@ from mtfed.learning.linear_algebra import (
     multiply_arrays,
     sum_rows,
 )
-from mtfed.learning.linear_path import FOLD_COUNT
+from mtfed.learning.linear_path import FOLD_COUNT, get_row_gain
+from mtfed.learning.row_weights import estimate_largest_weight
 from mtfed.protocol.finishing import FinishingState, Lender, Matrix, Triple
 from mtfed.protocol.learning import TaskState
 from mtfed.tasks import TaskType
@@ -147,18 +148,18 @@ def _set_limits(
     state: FinishingState, task_type: TaskType, head: TaskState, event_count: float, *, is_noisy: bool
 ) -> FinishingState:
     """More events afford wider limits, which bias less against outliers and long stays."""
-    root, row_ratio = math.sqrt(event_count), max(head.row_ratio, 1)
-    row_gain = math.sqrt(math.sqrt(row_ratio))
+    root, row_gain = math.sqrt(event_count), get_row_gain(head)
+    largest_weight = estimate_largest_weight(head.row_ratio)
     limit = 2 * min(max(math.sqrt(root / 10), 1), 4) * row_gain * state.error_scale
     if task_type.is_continuous:  # A long tail's clipped errors are far below its standard deviation of 1.
         tail_factor = min(max(1 / state.error_scale / state.error_scale, 1), _MAXIMUM_TAIL_FACTOR)
         mean_limit = min(max(0.35 * root, 2.5), 20) * tail_factor * row_gain * state.error_scale
     elif is_noisy:  # The training rounds have balanced the noise against the clipped stays.
-        limit = mean_limit = min(max((head.unit_factor or 1) / row_gain, 1), row_ratio)
+        limit = mean_limit = min(max((head.unit_factor or 1) / row_gain, 1), largest_weight)
     else:  # No row's error exceeds 1.
-        limit = min(max(limit, (head.unit_factor or 1) / row_gain), row_ratio)
+        limit = min(max(limit, (head.unit_factor or 1) / row_gain), largest_weight)
         mean_limit = min(max(0.6 * root, 2.5), 20) * row_gain * state.error_scale
-        mean_limit = min(max(mean_limit, limit, 1), row_ratio)
+        mean_limit = min(max(mean_limit, limit, 1), largest_weight)
     return replace(state, error_limit=limit, mean_error_limit=mean_limit)
 
 

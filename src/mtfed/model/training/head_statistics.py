@@ -25,6 +25,7 @@ from mtfed.protocol.learning import TaskState
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
     NOISE_SCALE,
+    NORM_FACTOR,
     SUBJECT_BOUND,
     Doubles,
     TaskStatistics,
@@ -133,7 +134,9 @@ def add_head_statistics(
     errors = task.task_loss.compute_gradients(outputs, rows.targets)
     squared_errors = errors.square().clamp(max=task.error_limit**2)
     terms["subject_count"] = subject_count
-    terms["row_count"] = subject_count * context.sampler.get_row_ratio(name)
+    terms["row_count"] = context.sampler.count_weighted_rows(
+        name, directive.get_task_state(name).row_ratio
+    ).sum()
     (terms["squared_error_sum"],) = sum_bounded_terms(
         (rows.weights * squared_errors).double().numpy()[:, None],
         rows.subject_indexes,
@@ -142,6 +145,9 @@ def add_head_statistics(
     add_head_terms(terms, name, base, directive, rows)
     for values in _list_sampled_values(terms):
         values *= rows.expansion_factor
+    # A subject without a row in the sample counts with the assumed norm.
+    sampled_count = rows.expansion_factor * (rows.subject_indexes.max() + 1)
+    terms["head"]["norm_sum"] += NORM_FACTOR * (subject_count - sampled_count)
     terms["training_delta"] = subject_count * (trained_head.numpy() - get_training_head(layout, base, name))
 
 

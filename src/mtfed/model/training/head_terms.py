@@ -32,7 +32,6 @@ _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
 _MAXIMUM_NORM = 4
-_NORM_BOUND = NORM_FACTOR * _MAXIMUM_NORM
 _GRADIENT_BOUND = math.hypot(1, BIAS_INPUT)
 """The norm of the gradient of one row with an error of 1."""
 
@@ -44,7 +43,7 @@ class HeadRows:
     embeddings: Tensor
     targets: Tensor
     weights: Tensor
-    """Over the federation, a subject's weights add up to 1 on average. Every row counts equally."""
+    """Over the federation, a subject's weights add up to 1 on average. See `learning.row_weights`."""
     subject_indexes: Rows
     expansion_factor: float = 1.0
     """The site's sums are this multiple of the sample's."""
@@ -91,7 +90,7 @@ def compute_subject_terms(
             errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,
             ((curvatures * probed)[:, :, None] * probed[:, None]).flatten(1),
-            NORM_FACTOR / compute_row_gain(state.row_ratio) * norms.clamp(max=_MAXIMUM_NORM),
+            (norms.clamp(max=_MAXIMUM_NORM) - 1) / compute_row_gain(state.row_ratio),
         ],
         dim=1,
     )
@@ -109,7 +108,9 @@ def compute_subject_terms(
     return bounded_terms, CLIPPED_FACTOR * excesses.clamp(-1, 1)
 
 
-def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[list[Tensor], Tensor]:
+def _bound_subject_terms(
+    gradients: Tensor, curvatures: Tensor, norm_deviations: Tensor
+) -> tuple[list[Tensor], Tensor]:
     """Return the bounded terms, and each gradient's relative excess over its bound.
 
     The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
@@ -117,7 +118,9 @@ def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -
     squares. The step then removes an error of any size, and not just the part that is within the bound.
     """
     ratios = (gradients.norm(dim=1, keepdim=True) / _GRADIENT_BOUND).clamp(min=1)
-    gradients, norms = gradients / ratios, norms.clamp(max=_NORM_BOUND)
+    gradients = gradients / ratios
+    # Only the deviation from the assumed norm has the subject's weight, so no clipping moves the fixed point.
+    norms = NORM_FACTOR * (1 + norm_deviations.clamp(1 - _MAXIMUM_NORM, _MAXIMUM_NORM - 1))
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
     return [gradients, curvatures / divisors, norms], ratios - 1

@@ -12,6 +12,7 @@ from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import Rows as Rows
 from mtfed.data.features.subject_index import hash_integers, merge_indexes
+from mtfed.learning.row_weights import estimate_row_ratio, limit_row_counts
 from mtfed.model.training.label_classes import LabelClass, list_label_classes
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
@@ -132,8 +133,10 @@ class RowSampler:
             product = float(self._row_weights[first] * self._row_weights[second] @ counts)
             self._weight_products[first, second] = self._weight_products[second, first] = product
 
-    def get_row_ratio(self, task: str) -> float:
-        return sum(label_class.row_count for label_class in self.classes[task]) / self.subject_counts[task]
+    def count_weighted_rows(self, task: str, row_ratio: float) -> NDArray[np.float64]:
+        """Return each subject's rows that count at the federation's `row_ratio`, or for 0 at the site's."""
+        counts = self.row_counts[task]
+        return limit_row_counts(counts, row_ratio or estimate_row_ratio(counts))
 
     def estimate_head_row_count(self) -> float:
         """Return the approximate size of a whole head sample for all tasks."""
@@ -157,33 +160,39 @@ class RowSampler:
         minimum_subject_count: int,
         fraction: float = 1.0,
     ) -> Sample:
-        """Return distinct rows for the heads' terms. A task's weights estimate its rows over its row ratio.
+        """Return distinct rows for the heads' terms. A task's weights estimate those of `row_weights`.
 
-        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own. `fraction`
-        reduces the sample. The weights are divided by `compute_expansion_factor`, because the bound on a
-        subject's term would clip larger ones.
+        `row_ratios` has the federation's row ratio for each task, or 0 for the site's own. `fraction` reduces
+        the sample. The weights are divided by `compute_expansion_factor`, because the bound on a subject's
+        term would clip larger ones.
         """
         subject_draws, row_key = generator.random(len(self.index)), int(generator.integers(2**63))
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
             factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
+            row_ratio = row_ratio or estimate_row_ratio(self.row_counts[task])
+            kept_fractions = self.count_weighted_rows(task, row_ratio) / self.row_counts[task].clip(min=1)
             for label_class in self.classes[task]:
-                probability = min(row_budget / label_class.row_count, 1)
+                class_row_count = kept_fractions @ label_class.row_counts
+                probabilities = np.minimum(row_budget / class_row_count * kept_fractions, 1)
                 subject_fraction = min(
                     max(1 / factor, _RARE_CLASS_SUBJECT_COUNT / label_class.subject_count), 1
                 )
                 subjects = np.flatnonzero((subject_draws < subject_fraction) & (label_class.row_counts > 0))
                 rows = self.index.list_rows(subjects)[0]
                 rows = rows[label_class.contains_rows(rows)]
-                rows = rows[hash_integers(rows, row_key) / 2.0**64 < probability]  # Tasks share their rows.
-                inclusions = np.full(len(rows), inclusion := subject_fraction * probability)
-                if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
+                draws = hash_integers(rows, row_key) / 2.0**64  # Tasks share their rows.
+                rows, count = rows[draws < probabilities[self.index.find_subjects(rows)]], 0
+                # The additions do not depend on the other draws, so they leave no bias.
+                if subject_fraction * probabilities[label_class.row_counts > 0].min() < 1:
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
                     rows = np.union1d(rows, label_class.draw_subjects(count, generator))
-                    inclusions = inclusion + (1 - inclusion) * label_class.compute_probabilities(count, rows)
+                subjects = self.index.find_subjects(rows)
+                inclusions = subject_fraction * probabilities[subjects]
+                inclusions += (1 - inclusions) * label_class.compute_probabilities(count, rows)
                 parts.append(rows)
-                weights.append(1 / (factor * (row_ratio or self.get_row_ratio(task)) * inclusions))
+                weights.append(kept_fractions[subjects] / (factor * row_ratio * inclusions))
             selections.append((np.concatenate(parts), np.concatenate(weights)))
         all_rows = merge_indexes(rows for rows, _ in selections)
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))

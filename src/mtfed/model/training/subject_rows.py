@@ -11,6 +11,7 @@ from torch import Tensor
 from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import merge_indexes
+from mtfed.learning.row_weights import limit_row_counts
 from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.evaluation import map_batches
@@ -36,7 +37,7 @@ class SubjectRows:
     targets: Tensor
     """NaN where a row was not drawn for a task."""
     row_counts: Tensor
-    """The number of its subject's labelled rows that each target stands for."""
+    """The number of its subject's labelled rows that each target stands for, under `limit_row_counts`."""
 
 
 def draw_subject_rows(
@@ -57,7 +58,14 @@ def draw_subject_rows(
     draws, drawn_subjects = np.zeros(len(index)), merge_indexes(subjects.values())
     draws[drawn_subjects] = KeyedNoise(key, index.subject_ids[drawn_subjects]).draw_uniform()
     selections = {
-        name: _space_rows(dataset, name, task_subjects, draws[task_subjects], limit)
+        name: _space_rows(
+            dataset,
+            name,
+            task_subjects,
+            draws[task_subjects],
+            limit,
+            directive.get_task_state(name).row_ratio,
+        )
         for name, task_subjects in subjects.items()
     }
     rows = merge_indexes(rows for rows, _ in selections.values())
@@ -78,7 +86,7 @@ def draw_subject_rows(
 
 
 def _space_rows(
-    dataset: Dataset, task: str, subjects: Rows, draws: Doubles, limit: int
+    dataset: Dataset, task: str, subjects: Rows, draws: Doubles, limit: int, row_ratio: float
 ) -> tuple[Rows, Doubles]:
     """Return the drawn rows, and the number of labelled rows that each stands for."""
     rows, positions = dataset.subject_index.list_labelled_rows(subjects, dataset.labels[task])
@@ -86,7 +94,7 @@ def _space_rows(
     positions, ranks = np.nonzero(np.arange(limit) < counts[:, None])
     starts, counts = (counts.cumsum() - counts)[positions], counts[positions]
     offsets = ((counts * draws[positions]).astype(np.intp) + ranks * counts) // np.minimum(counts, limit)
-    return rows[starts + offsets], np.maximum(counts / limit, 1)
+    return rows[starts + offsets], limit_row_counts(counts, row_ratio) / np.minimum(counts, limit)
 
 
 def map_subject_rows(
