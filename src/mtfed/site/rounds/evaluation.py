@@ -7,30 +7,27 @@ many similar versions averages them away.
 
 import logging
 import math
+import time
 import warnings
 from collections.abc import Callable, Collection
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mtfed.aggregation.planning import MAXIMUM_HEAD_QUORUM
 from mtfed.codec import Vector
-from mtfed.data.dataset import Dataset, load_dataset
+from mtfed.data.dataset import Dataset, compute_fingerprint, load_dataset
 from mtfed.data.meds.directory import HELD_OUT_SPLIT
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.recalibration import count_minority_subjects
 from mtfed.model.noise import derive_key, draw_normal_vector
-from mtfed.protocol.errors import (
-    ConfigurationError,
-    DataError,
-    DataWarning,
-    UnavailableError,
-    VerificationError,
-)
+from mtfed.protocol.errors import DataError, DataWarning, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
-from mtfed.site.privacy_ledger import BudgetSpentError
+from mtfed.protocol.site_api import DeclineReason
+from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.permitted_data import create_read_policy
 from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.state import SiteState
@@ -43,48 +40,188 @@ from mtfed.updates.encoding import TrainingResult
 _Counts = dict[tuple[str, int], Doubles]
 """By task and output."""
 _VALUE_COUNT = EVALUATION_LENGTH - 3
+_MINIMUM_PART_ROW_COUNT = 512
 
 _logger = logging.getLogger(__name__)
 
 
-def add_evaluation(
-    result: TrainingResult,
-    state: SiteState,
-    trainer: SiteTrainer,
-    assignment: Assignment,
-    report_progress: Callable[[], None],
-) -> TrainingResult:
-    """Fill in each task's `EVALUATION_FIELD`. A site without counts still adds its share of the noise."""
-    policy, ledger = trainer.configuration.policy, trainer.data.ledger
-    protected_tasks = trainer.list_protected_tasks(assignment)
-    counts: _Counts = {}
-    is_pending, budget_variance = False, 0.0
-    try:
-        if policy.reports_metrics and policy.allows_evaluation:
-            counts = _count_held_out_rows(state, trainer, assignment, result.tasks, report_progress)
-        if ledger is not None and counts:
-            cost, norm = ledger.budget.round_cost, math.sqrt(2 * len(counts))
-            values = norm * ledger.release_sums(np.concatenate(list(counts.values())) / norm, cost)
-            counts, budget_variance = (
-                dict(zip(counts, np.split(values, len(counts)), strict=True)),
-                norm**2 / cost,
+@dataclass(frozen=True, kw_only=True)
+class _Release:
+    query: tuple[int | None, list[str]]
+    """The evaluated version and the tasks."""
+    round_number: int
+    """The last round whose update was made from it."""
+    counts: _Counts
+    cost: float = 0.0
+    variance: float = 0.0
+    """The cost and the variance of a privacy budget's noise."""
+
+
+class SiteEvaluator:
+    """Evaluates on one trainer's data. Scoring that exceeds a round's time resumes at the next request."""
+
+    def __init__(self) -> None:
+        self._last_release: _Release | None = None
+        self._scored_inputs: object = None
+        self._scored_parts: list[Vector] = []
+        """The outputs of the first held-out rows."""
+
+    def add_counts(
+        self,
+        result: TrainingResult,
+        state: SiteState,
+        trainer: SiteTrainer,
+        assignment: Assignment,
+        *,
+        deadline: float,
+        report_progress: Callable[[], None],
+    ) -> TrainingResult:
+        """Fill in each task's `EVALUATION_FIELD`. A site without counts still adds its share of the noise.
+
+        Neither an error nor the monotonic `deadline` costs the round its update.
+        """
+
+        def report_batch() -> None:
+            report_progress()
+            if time.monotonic() > deadline:
+                raise UnavailableError("the round has no time left; another request continues the scoring")
+
+        policy, protected_tasks = trainer.configuration.policy, trainer.list_protected_tasks(assignment)
+        release, is_pending = None, False
+        try:
+            if policy.reports_metrics and policy.allows_evaluation:
+                with translate_errors(DeclineReason.DATA_ERROR):
+                    release = self._release_counts(state, trainer, assignment, result.tasks, report_batch)
+                result = replace(result, release_cost=result.release_cost + release.cost)
+        except DeclineError as error:
+            if error.reason is DeclineReason.OUT_OF_TIME:
+                raise
+            is_pending = isinstance(error.__cause__, UnavailableError)
+            _logger.warning("no counts for version %s: %s", assignment.evaluated_version, error)
+        counts, budget_variance = (release.counts, release.variance) if release else ({}, 0.0)
+        for task, statistics in result.tasks.items():
+            for index, output in enumerate(list_outputs(statistics)):
+                has_counts = (task, index) in counts
+                values, variance = (
+                    counts.get((task, index), np.zeros(_VALUE_COUNT)),
+                    budget_variance * has_counts,
+                )
+                if policy.minimum_subject_count and (has_counts or assignment.masking):
+                    share_count = min(assignment.directive.noise_site_counts[task], MAXIMUM_HEAD_QUORUM)
+                    share_count = 1 if has_counts and task not in protected_tasks else share_count
+                    key = derive_key(trainer.data.secret_seed, "evaluation", task, str(index))
+                    values = values + draw_noise(key, values, assignment.round_number, share_count)
+                    variance += 3 * PART_VARIANCE / share_count
+                output[EVALUATION_FIELD] = [has_counts, is_pending, variance, *values]
+        return result
+
+    def _release_counts(
+        self,
+        state: SiteState,
+        trainer: SiteTrainer,
+        assignment: Assignment,
+        task_names: Collection[str],
+        report_progress: Callable[[], None],
+    ) -> _Release:
+        """Charge a privacy budget, unless the last round was unread and has paid for the same counts."""
+        ledger, last, round_number = trainer.data.ledger, self._last_release, assignment.round_number
+        query = (assignment.evaluated_version, sorted(task_names))
+        is_repeat = last is not None and (last.query, last.round_number + 1) == (query, round_number)
+        if last is not None and is_repeat and assignment.directive.is_last_round_unread:
+            self._last_release = replace(last, round_number=round_number)
+            return self._last_release
+        counts = self._count_held_out_rows(state, trainer, assignment, task_names, report_progress)
+        if ledger is None or not counts:
+            return _Release(query=query, round_number=round_number, counts=counts)
+        cost, norm = ledger.budget.round_cost, math.sqrt(2 * len(counts))
+        values = norm * ledger.release_sums(np.concatenate(list(counts.values())) / norm, cost)
+        counts = dict(zip(counts, np.split(values, len(counts)), strict=True))
+        self._last_release = _Release(
+            query=query, round_number=round_number, counts=counts, cost=cost, variance=norm**2 / cost
+        )
+        return self._last_release
+
+    def _count_held_out_rows(
+        self,
+        state: SiteState,
+        trainer: SiteTrainer,
+        assignment: Assignment,
+        task_names: Collection[str],
+        report_progress: Callable[[], None],
+    ) -> _Counts:
+        """Score the version by its own schema, which a later migration may have replaced."""
+        configuration, policy = trainer.configuration, trainer.configuration.policy
+        _, manifest, model = read_retained_version(state, tagged_version=assignment.evaluated_version)
+        definition = state.read_definition().apply_specification(model.specification)
+        policy.check_encoder(definition)
+        tasks = {
+            name: task
+            for name, task in manifest.settings.tasks.items()
+            if name in task_names
+            and manifest.heads[name].changed_version
+            and _has_same_labels(task, trainer.data.tasks[name])
+        }
+        if not tasks:
+            return {}
+        with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
+            dataset = load_dataset(
+                configuration.data_directory,
+                features=definition.features,
+                tasks=tasks,
+                split=HELD_OUT_SPLIT,
+                policy=create_read_policy(policy),
+                rules=trainer.data.dataset.rules,
+                observe_events=lambda _: report_progress(),
             )
-            result = replace(result, release_cost=result.release_cost + cost)
-    except (DataError, ConfigurationError, UnavailableError, VerificationError, BudgetSpentError) as error:
-        counts, is_pending = {}, isinstance(error, UnavailableError)
-        _logger.warning("no part in the evaluation of version %s: %s", assignment.evaluated_version, error)
-    for task, statistics in result.tasks.items():
-        for index, output in enumerate(list_outputs(statistics)):
-            has_counts = (task, index) in counts
-            values, variance = counts.get((task, index), np.zeros(_VALUE_COUNT)), budget_variance * has_counts
-            if policy.minimum_subject_count and (has_counts or assignment.masking):
-                share_count = min(assignment.directive.noise_site_counts[task], MAXIMUM_HEAD_QUORUM)
-                share_count = 1 if has_counts and task not in protected_tasks else share_count
-                key = derive_key(trainer.data.secret_seed, "evaluation", task, str(index))
-                values = values + draw_noise(key, values, assignment.round_number, share_count)
-                variance += 3 * PART_VARIANCE / share_count
-            output[EVALUATION_FIELD] = [has_counts, is_pending, variance, *values]
-    return result
+        encoder = load_encoder(definition, device=configuration.resources.device)
+        fingerprint = compute_fingerprint(configuration.data_directory, create_read_policy(policy))
+        all_outputs = self._score_rows(
+            (assignment.epoch, manifest.version, list(tasks), fingerprint),
+            dataset.row_count,
+            lambda rows: compute_outputs(
+                encoder,
+                model,
+                tasks,
+                dataset.features,
+                rows=rows,
+                report_progress=lambda *_: report_progress(),
+            ),
+        )
+        if not np.isfinite(all_outputs).all():
+            raise DataError("the version's output is NaN or infinite for a row")
+        columns, protected_tasks, counts = iter(all_outputs.T), trainer.list_protected_tasks(assignment), {}
+        for name, task in tasks.items():
+            task_type = create_task_type(task)
+            output_type = create_task_type(task_type.output_settings)
+            labels = dataset.labels.get(name, np.full(dataset.row_count, np.nan, np.float32))
+            for index, (output_labels, outputs) in enumerate(
+                zip(task_type.split_labels(labels), columns, strict=False)
+            ):
+                # Under a budget, a test of the counts would be a release.
+                if trainer.data.ledger is not None or _has_enough_subjects(
+                    output_type,
+                    output_labels,
+                    dataset,
+                    0 if name in protected_tasks else policy.minimum_subject_count,
+                ):
+                    counts[name, index] = count_rows(
+                        output_type, outputs, output_labels, dataset.subject_ids
+                    ).ravel()
+        return counts
+
+    def _score_rows(
+        self, inputs: object, row_count: int, score_rows: Callable[[NDArray[np.intp]], Vector]
+    ) -> Vector:
+        """Return the outputs of all rows, and compute those that no earlier call with `inputs` has."""
+        if inputs != self._scored_inputs:
+            self._scored_inputs, self._scored_parts = inputs, []
+        start = first_row = sum(map(len, self._scored_parts))
+        while start < row_count or not self._scored_parts:
+            # An interruption loses at most a fifth of this call's work.
+            stop = min(start + max(_MINIMUM_PART_ROW_COUNT, (start - first_row) // 4), row_count)
+            self._scored_parts.append(score_rows(np.arange(start, stop)))
+            start = stop
+        return np.concatenate(self._scored_parts)
 
 
 def draw_noise(key: bytes, values: Doubles, round_number: int, share_count: int) -> Doubles:
@@ -101,64 +238,6 @@ def draw_noise(key: bytes, values: Doubles, round_number: int, share_count: int)
     )
     noise: Doubles = step_sizes @ np.reshape(steps, (len(step_sizes), len(values)))
     return noise
-
-
-def _count_held_out_rows(
-    state: SiteState,
-    trainer: SiteTrainer,
-    assignment: Assignment,
-    task_names: Collection[str],
-    report_progress: Callable[[], None],
-) -> _Counts:
-    """Score the version by its own schema, which a later migration may have replaced."""
-    configuration, policy = trainer.configuration, trainer.configuration.policy
-    _, manifest, model = read_retained_version(state, tagged_version=assignment.evaluated_version)
-    definition = state.read_definition().apply_specification(model.specification)
-    policy.check_encoder(definition)
-    tasks = {
-        name: task
-        for name, task in manifest.settings.tasks.items()
-        if name in task_names
-        and manifest.heads[name].changed_version
-        and _has_same_labels(task, trainer.data.tasks[name])
-    }
-    if not tasks:
-        return {}
-    with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
-        dataset = load_dataset(
-            configuration.data_directory,
-            features=definition.features,
-            tasks=tasks,
-            split=HELD_OUT_SPLIT,
-            policy=create_read_policy(policy),
-            rules=trainer.data.dataset.rules,
-            observe_events=lambda _: report_progress(),
-        )
-    encoder = load_encoder(definition, device=configuration.resources.device)
-    all_outputs = compute_outputs(
-        encoder, model, tasks, dataset.features, report_progress=lambda *_: report_progress()
-    )
-    if not np.isfinite(all_outputs).all():
-        raise DataError("the version's output is NaN or infinite for a row")
-    columns, protected_tasks, counts = iter(all_outputs.T), trainer.list_protected_tasks(assignment), {}
-    for name, task in tasks.items():
-        task_type = create_task_type(task)
-        output_type = create_task_type(task_type.output_settings)
-        labels = dataset.labels.get(name, np.full(dataset.row_count, np.nan, np.float32))
-        for index, (output_labels, outputs) in enumerate(
-            zip(task_type.split_labels(labels), columns, strict=False)
-        ):
-            # Under a budget, a test of the counts would be a release.
-            if trainer.data.ledger is not None or _has_enough_subjects(
-                output_type,
-                output_labels,
-                dataset,
-                0 if name in protected_tasks else policy.minimum_subject_count,
-            ):
-                counts[name, index] = count_rows(
-                    output_type, outputs, output_labels, dataset.subject_ids
-                ).ravel()
-    return counts
 
 
 def _has_same_labels(task: TaskSettings, current: TaskSettings) -> bool:

@@ -3,6 +3,8 @@
 import functools
 import secrets
 import time
+from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -31,6 +33,11 @@ from mtfed.tasks.statistics import describe_scalars
 from mtfed.updates.encoding import TrainingResult, get_update_size
 from mtfed.updates.segments import UpdateCodec
 
+if TYPE_CHECKING:
+    from mtfed.site.rounds.evaluation import SiteEvaluator
+
+_TRAINING_FRACTION, _EVALUATION_END_FRACTION = 0.5, 0.9
+"""In a round with an evaluation, the local steps and the scoring end after these parts of the time limit."""
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
 _CHARGED_CONFLICT_COUNTS = (1, 64, 512)
@@ -76,6 +83,7 @@ class Participation:
         self._store = store
         self._recorder = recorder
         self._progress = progress
+        self._evaluators: WeakKeyDictionary[SiteTrainer, SiteEvaluator] = WeakKeyDictionary()
         self.last_decline: DeclineError | None = None
         """The answer to the last assignment, if the site declined it."""
         self.acknowledged_round = 0
@@ -142,25 +150,29 @@ class Participation:
         )
 
         def train_model() -> TrainingResult:
+            start_time, is_evaluating = time.monotonic(), assignment.evaluated_version is not None
+            limit_seconds = self._client.link.get_training_seconds(update_size, deadline - start_time)
             result = trainer.run_round(
                 loaded.model,
                 assignment,
                 anchors=self._store.iterate_anchors(),
                 baselines=baselines,
                 has_paired_noise=self._has_paired_noise,
-                time_limit_seconds=self._client.link.get_training_seconds(
-                    update_size, deadline - time.monotonic()
-                ),
+                time_limit_seconds=limit_seconds * (_TRAINING_FRACTION if is_evaluating else 1),
                 upload_seconds=upload_seconds,
                 send_delta=early_upload.send_delta if early_upload.is_enabled else None,
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
-            if assignment.evaluated_version is not None:
-                from mtfed.site.rounds.evaluation import add_evaluation  # Imports PyTorch.
-
+            if is_evaluating:
                 with translate_errors(DeclineReason.TRAINING_ERROR):
-                    report_batch = functools.partial(self._report_batch, assignment.round_number)
-                    result = add_evaluation(result, self._state, trainer, assignment, report_batch)
+                    result = self._get_evaluator(trainer).add_counts(
+                        result,
+                        self._state,
+                        trainer,
+                        assignment,
+                        deadline=start_time + _EVALUATION_END_FRACTION * limit_seconds,
+                        report_progress=functools.partial(self._report_batch, assignment.round_number),
+                    )
             self._report_batch(assignment.round_number)
             reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
             return result
@@ -181,6 +193,11 @@ class Participation:
         self._store.release_save()
         reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
         return await self._upload_update(pending, offset=await early_upload.wait_for_offset())
+
+    def _get_evaluator(self, trainer: SiteTrainer) -> "SiteEvaluator":
+        from mtfed.site.rounds.evaluation import SiteEvaluator  # Imports PyTorch.
+
+        return self._evaluators.setdefault(trainer, SiteEvaluator())
 
     async def _needs_new_release(self, assignment: Assignment) -> bool:
         """Whether the last round's claim was lost to a copy that then delivered no update."""
