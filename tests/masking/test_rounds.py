@@ -23,6 +23,8 @@ from mtfed.updates.assignments import create_assignment
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
 
+CONSENTING_POLICY = Policy(allows_unmasked_updates=True)
+
 
 def create_sites(positive_counts):
     """Return a site for each count, with that many training positives of the rare task."""
@@ -164,8 +166,26 @@ def test_a_hospital_can_keep_the_minimum_for_itself(policy, tmp_path):
 
 def test_a_quorum_of_one_counts_only_sites_that_meet_the_minimum(tmp_path):
     tasks = TASKS | {"rare": TaskSettings(type="binary", quorum=1)}
-    federation = create_federation(tmp_path, create_sites([12, 3, 3, 3, 3]), tasks=tasks)
+    federation = create_federation(tmp_path, create_sites([12, 3, 3, 3, 3]), CONSENTING_POLICY, tasks=tasks)
     assert list(federation.run_round().heads["rare"].site_weights) == ["site-0"]
+
+
+def test_a_quorum_of_one_releases_no_segment_of_a_site_that_refuses_unmasked_updates(tmp_path):
+    tasks = {name: replace(task, quorum=1) for name, task in TASKS.items()}
+    sites = create_sites([12, 12, 12, 12, 12])
+    federation = create_federation(tmp_path, sites, tasks=tasks)
+    federation.apply_settings(Settings(tasks=tasks, encoder_quorum=1))
+    other_sites = sites.keys() - {"site-0"}
+    manifest = federation.run_round(absent_sites=other_sites)
+    assert set(manifest.stale_tasks) == set(tasks) and [update.weight for update in manifest.updates] == [0]
+    assert all(not answer.summary.tasks for answer in manifest.answers)
+
+    manifest = federation.run_round(absent_sites=other_sites - {"site-1"})
+    assert not manifest.stale_tasks
+
+    federation.set_dataset("site-0", sites["site-0"], CONSENTING_POLICY)
+    manifest = federation.run_round(absent_sites=other_sites)
+    assert not manifest.stale_tasks and [update.weight for update in manifest.updates] == [1]
 
 
 def test_a_site_applies_its_own_minimum_unless_it_can_verify_the_masks(tmp_path):

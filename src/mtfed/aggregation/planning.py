@@ -285,7 +285,7 @@ def _add_members(
     weights = uncapped_weights = {
         site_id: sum_training_shares(shares[site_id], plan.untrained_tasks) for site_id in shares
     }
-    if plan.masking is not None and plan.quorums.encoder > 1:
+    if plan.masking is not None:
         weights = cap_site_weights(weights, list_trainer_groups(encoder_counts, policies, base))
     weight_factors = compute_weight_factors(shares, weights)
     noise_factors = {

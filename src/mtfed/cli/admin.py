@@ -22,6 +22,7 @@ from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.masking import MINIMUM_MASKED_SITE_COUNT
 from mtfed.protocol.setting_changes import list_changes
 from mtfed.protocol.task_definitions.federation import read_federation
 
@@ -261,6 +262,12 @@ async def apply_settings(
             print_warning(f"sites.{site_id} has no effect yet: no site with that ID was invited")
         for task in sorted(status.settings.tasks.keys() - settings.tasks.keys()):
             print_warning(f"task {task} is not in {federation_path}, so its training stops")
+        quorums = [settings.encoder_quorum, *(task.quorum for task in settings.tasks.values())]
+        if 1 in quorums and len(status.sites) >= MINIMUM_MASKED_SITE_COUNT:
+            print_warning(
+                "a quorum is 1, but a masked round uses the update of one site alone only if that site's "
+                "policy has allows_unmasked_updates = true"
+            )
         if changes := list_changes(status.settings, settings):
             rows = (
                 [list(cell) if isinstance(cell, tuple) else cell for cell in msgspec.structs.astuple(change)]

@@ -47,12 +47,17 @@ def verify_key_holder(federation_id: str, holder: KeyHolder) -> None:
         raise VerificationError(f"the key of key holder {holder.site_id} has a low order") from error
 
 
-def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
-    """Return the tasks that `terms` never release for one site alone, or raise `VerificationError`."""
+def verify_key_holders(federation_id: str, terms: MaskingTerms) -> None:
+    """Raise `VerificationError` unless it takes two of three sites to remove the masks."""
     for holder in terms.key_holders:
         verify_key_holder(federation_id, holder)
     if not all(itertools.starmap(KeyHolder.is_distinct, itertools.combinations(terms.key_holders, 2))):
         raise VerificationError(f"the key holders {', '.join(terms.holder_ids)} are not distinct")
+
+
+def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
+    """Return the tasks that `terms` never release for one site alone, or raise `VerificationError`."""
+    verify_key_holders(federation_id, terms)
     protected = {name for name, segment in terms.segments.items() if segment.quorum > 1}
     return protected - {ENCODER_SEGMENT} if ENCODER_SEGMENT in protected else set()
 

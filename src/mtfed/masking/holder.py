@@ -43,6 +43,8 @@ class HeldRound:
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
         self._encoder_weights: defaultdict[EncoderPart, list[float]] = defaultdict(list)
+        self._smallest_encoder_sum = 1
+        """The fewest updates in a released sum of deltas, whatever the quorum."""
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
         self._answer: Answer | None = None
 
@@ -59,6 +61,8 @@ class HeldRound:
             try:
                 contents = open_envelope(self.terms, envelope, self._private_key)
                 self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
+                if contents.encoder_part != "none" and not contents.classes.allows_single_site:
+                    self._smallest_encoder_sum = 2
                 generators = list(map(StreamGenerator, contents.seeds))
                 for name in {ENCODER_SEGMENT, *envelope.tasks}:
                     self._classes[name].append(contents.classes)
@@ -106,7 +110,12 @@ class HeldRound:
 
     def _create_answer(self, sealed_set_hash: Digest) -> Answer:
         tasks = sorted(self._classes.keys() - {ENCODER_SEGMENT})
-        below_minimum = tuple(task for task in tasks if not _meets_minimum(task, self._classes[task]))
+        below_minimum = tuple(
+            task
+            for task in tasks
+            if not _meets_minimum(task, self._classes[task])
+            or (self.terms.segments[task].quorum == 1 and _exposes_site(self._classes[task]))
+        )
         released = {
             name
             for name, sites in self._classes.items()
@@ -116,7 +125,7 @@ class HeldRound:
         has_faulty_site = bool(self._unreadable_sites or self._out_of_range_sites)
         if ENCODER_SEGMENT not in released or has_exposed_labels or has_faulty_site:
             released.clear()
-        quorum = self.terms.segments[ENCODER_SEGMENT].quorum
+        quorum = max(self.terms.segments[ENCODER_SEGMENT].quorum, self._smallest_encoder_sum)
         is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_weights, quorum)
         if is_encoder_withheld:
             released.remove(ENCODER_SEGMENT)
@@ -140,7 +149,7 @@ class HeldRound:
 def _has_enough_trainers(weights: Mapping[EncoderPart, list[float]], quorum: int) -> bool:
     """Return whether the encoder's sum is zero, or meets `quorum` with the updates that train it.
 
-    No tensor's sum may be in effect that of one site, unless the quorum is 1.
+    No tensor's sum may be in effect that of one site, unless `quorum` is 1.
     """
     input_weights = weights["all"] + weights["inputs"]
     if not input_weights or quorum == 1:
@@ -159,6 +168,10 @@ def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:
     counts = [site.counts.get(task, 0) for site in sites]
     shared_count = sum(counts) - max(counts)
     return all(max(count, shared_count) >= site.minimum for count, site in zip(counts, sites, strict=True))
+
+
+def _exposes_site(sites: Sequence[ClassCounts]) -> bool:
+    return len(sites) == 1 and not sites[0].allows_single_site
 
 
 def _has_margin(task: str, sites: Sequence[ClassCounts]) -> bool:

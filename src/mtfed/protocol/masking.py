@@ -99,11 +99,13 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
 
 
 class ClassCounts(Struct, frozen=True, kw_only=True):
-    """What the key holders need to enforce one site's class minimum."""
+    """What the key holders need to enforce one site's class minimum and its smallest sum."""
 
     minimum: ClassCount = 0
     counts: dict[Name, ClassCount] = {}
     """The subjects in the smaller class of each task. A task that is absent has 0."""
+    allows_single_site: bool = False
+    """Whether a released sum may have only this site's segment. It is `Policy.allows_unmasked_updates`."""
 
 
 class SecretBound(Struct, frozen=True, kw_only=True):
@@ -167,6 +169,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     is_encoder_withheld: bool = False
     """Whether the encoder has no share because too few of the updates train it. The tasks have theirs."""
     tasks_below_minimum: tuple[Name, ...]
+    """Those that miss a site's class minimum, or would reveal the segment of one site without its consent."""
     robust_tasks: tuple[Name, ...] = ()
     """The tasks that would meet the class minimum without any one of their sites."""
     out_of_range_sites: tuple[Name, ...] = ()

@@ -63,7 +63,9 @@ def admit_tasks(policy: Policy, training: Dataset, tasks: Mapping[str, TaskSetti
     it needs masks.
     """
     minimum = policy.minimum_subject_count
-    classes = ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT))
+    classes = ClassCounts(
+        minimum=min(minimum, MAXIMUM_CLASS_COUNT), allows_single_site=policy.allows_unmasked_updates
+    )
     noise_scope: NoiseScope = "all" if policy.reports_metrics else "training"
     admission = Admission(
         {},
@@ -99,7 +101,9 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
 
     A task registers the count of a site without noise whose update is as precise. That is its right weight.
     """
-    admission, subject_counts = Admission({}, {}, noise_scope="budget"), count_subjects(policy, training)
+    classes = ClassCounts(allows_single_site=policy.allows_unmasked_updates)
+    admission = Admission({}, {}, classes=classes, noise_scope="budget")
+    subject_counts = count_subjects(policy, training)
     try:
         noisy_counts = ledger.release_counts(subject_counts)
     except BudgetSpentError as error:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from mtfed.masking.envelopes import verify_key_holders
 from mtfed.protocol.errors import StorageError
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
@@ -42,7 +43,11 @@ class MaskingGuard:
 
     async def check_assignment(self, assignment: Assignment, policy: Policy) -> None:
         """Raise `DeclineError` if the update for `assignment` would lose its masks without consent."""
-        if assignment.masking is not None or policy.allows_unmasked_updates:
+        if policy.allows_unmasked_updates:
+            return
+        if assignment.masking is not None:
+            with translate_errors(DeclineReason.POLICY):
+                verify_key_holders(self._state.read_identity().federation_id, assignment.masking)
             return
         if not (self._has_seen_masks or self._has_read_log):
             with translate_errors(DeclineReason.POLICY):
