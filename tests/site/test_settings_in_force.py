@@ -114,3 +114,26 @@ async def test_a_site_that_has_seen_masks_needs_consent_for_a_plain_round(start_
     await wait_until(lambda: has_answered(site) and has_answered(others[0]))
     assert list_plain_senders() == {"site-1"}
     assert "allows_unmasked_updates" in read_activity(site).rounds[0].detail
+
+
+async def test_a_site_sends_no_update_that_one_key_holder_could_unmask(start_federation):
+    federation = await start_federation(minimum_site_count=5, tasks={"sepsis": {"type": "binary"}})
+
+    async def repeat_first_key_holder(exchange, forward):
+        response = await forward()
+        if exchange.path == site_api.POLL.path and response.status == 200:
+            poll = decode(response.body, site_api.PollResponse)
+            if poll.assignment is not None:
+                first, second, _ = poll.assignment.masking.key_holders
+                terms = msgspec.structs.replace(poll.assignment.masking, key_holders=(first, second, first))
+                assignment = msgspec.structs.replace(poll.assignment, masking=terms)
+                response.body = encode(msgspec.structs.replace(poll, assignment=assignment))
+        return response
+
+    federation.proxy.intercept = repeat_first_key_holder
+    states = [await federation.enroll_site(f"site-{index}") for index in range(5)]
+    for state in states:
+        federation.start_site(state)
+    await wait_until(lambda: list_sent_updates(federation) or read_activity(states[0]).rounds)
+    assert not list_sent_updates(federation)
+    assert "are not distinct" in read_activity(states[0]).rounds[0].detail
