@@ -8,11 +8,17 @@ import shutil
 import pytest
 
 import mtfed
+from mtfed.admin.backup import create_backup, open_backup
+from mtfed.admin.restore import restore_cluster
+from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.site.activity import ActivityRecorder, read_activity
+from mtfed.site.commands.enrollment import accept_epoch
+from mtfed.site.versions.retained import RetainedVersion
 from mtfed.storage.files import write_atomically
 from tests.serving.servers import list_predictions, run_server
 from tests.site.conftest import start_federation as start_federation
-from tests.site.federation import cancel_task, wait_until
+from tests.site.federation import CODES, cancel_task, wait_until
 from tests.site.test_export import wait_for_retention
 from tests.support.commands import invoke_successfully
 from tests.support.models import read_subject_events
@@ -105,3 +111,67 @@ async def test_only_an_approved_version_is_served(site, tmp_path):
     records = list(map(json.loads, (state.directory / "serving/approvals.jsonl").read_text().splitlines()))
     assert [(record["version"], record["reason"]) for record in records] == [(2, "Review 2"), (3, "Review 3")]
     assert records[-1]["model_hash"] == answer["model_hash"]
+
+
+async def test_a_tag_of_another_epoch_with_the_approved_number_gives_a_warning(site, tmp_path):
+    (federation, state), options = site, ("--tag", "clinical", "--state-directory", site[1].directory)
+    await create_backup(federation.admin, tmp_path / "backup")
+    await federation.apply_settings(last_version=4)
+    await federation.wait_for_version(4)
+    await federation.admin.set_tag("clinical", 4)
+    await wait_for_retention(state, "tagged", 4)
+    await asyncio.to_thread(invoke_successfully, "site", "approve", *options)
+    await cancel_task(federation.replica_task)
+    await restore_cluster(open_backup(tmp_path / "backup"), tmp_path / "admin", tmp_path / "restored")
+    replica = asyncio.create_task(run_replica(tmp_path / "restored" / "replica"))
+    try:
+        await wait_until(lambda: "accept-epoch 2" in (read_activity(state).blocking_error or ""))
+        await accept_epoch(state.directory, 2)
+        await federation.admin.resume_training()
+        await federation.apply_settings(last_version=4)
+        await federation.wait_for_version(4)
+        await federation.admin.set_tag("clinical", 4)
+        await wait_until(RetainedVersion(state, "tagged", 2, 4).has_files)
+        async with run_server(tmp_path / "log", *options, "--require-approval") as server:
+            await server.wait_for_version(4)
+            assert (await server.send_request("/v1/model"))[1]["warnings"] == [
+                "tag 'clinical' now names version 4 of epoch 2, which awaits `mtfed site approve`"
+            ]
+    finally:
+        await cancel_task(replica)
+
+
+async def test_a_head_is_not_adapted_to_labels_that_the_site_withholds(site, tmp_path):
+    (federation, state), options = site, ("--tag", "clinical", "--state-directory", site[1].directory)
+    await federation.admin.set_tag("clinical", 3)
+    await wait_for_retention(state, "tagged", 3)
+    await federation.stop_site(state)
+
+    async def list_adapted_tasks():
+        answer = await server.score_patient(create_request(federation))
+        return [item["task"] for item in answer["predictions"] if item["is_recalibrated"]]
+
+    async def has_one_adapted_task():
+        return await list_adapted_tasks() == ["sepsis"]
+
+    async with run_server(tmp_path / "log", *options) as server:
+        await server.wait_for_version(3)
+        assert await list_adapted_tasks() == ["mortality", "sepsis"]
+        ActivityRecorder(state).set_wrong_labels({"mortality": "its labels are inverted"})
+        await wait_until(has_one_adapted_task)
+    result = await asyncio.to_thread(invoke_successfully, "site", "approve", *options)
+    assert "task mortality is not adapted: its labels are inverted" in result.output
+
+
+async def test_the_running_site_applies_a_rule_of_its_state_directory(site):
+    federation, state = site
+    state.rules_path.write_text(
+        f"[stated]\nlabel_codes = {{{', '.join(f'{code} = {code!r}' for code in CODES)}}}\n"
+    )
+    await federation.apply_settings(last_version=4)
+
+    async def has_answered():
+        return read_activity(state).blocking_error or (await federation.admin.get_latest()).version == 4
+
+    await wait_until(has_answered)
+    assert (await federation.admin.get_latest()).version == 3

@@ -1,8 +1,10 @@
 """A site derives labels only from a definition that its policy accepts."""
 
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from mtfed.data.labels.derived.derivation import refresh_labels
 from mtfed.data.labels.derived.records import read_derivation
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.site_api import ExclusionReason
@@ -87,3 +89,25 @@ def test_a_site_that_cannot_write_its_data_keeps_the_labels_of_the_accepted_defi
             derive_task(MORTALITY, accepted_text=MORTALITY, privacy_budget=budget)[0]
             == ExclusionReason.UNDERIVABLE_LABELS
         )
+
+
+def test_labels_follow_the_rules_of_the_state_directory_also_after_an_import(
+    derive_task, directory, tmp_path
+):
+    def count_positives():
+        assert derive_task(MORTALITY, accepted_text=MORTALITY) == (None, "")
+        return read_derivation(directory, "task").positive_count
+
+    path, rules_path = directory / "data/0.parquet", tmp_path / "state/rules.toml"
+    events = pl.read_parquet(path)
+    deaths = events.filter(code="MEDS_DEATH")["subject_id"]
+    is_preliminary = pl.col("code").str.contains("DEATH|DIED") & (pl.col("subject_id") != deaths[0])
+    events = events.with_columns(status=pl.when(is_preliminary).then(pl.lit("preliminary")))
+    events.write_parquet(path)
+    assert count_positives() == len(deaths) > 1
+    rules_path.write_text('[stated]\nexcluded_statuses = ["preliminary"]\n')
+    assert count_positives() == 1
+    events.write_parquet(path, compression="gzip")
+    assert refresh_labels(directory)["task"].positive_count == 1
+    rules_path.unlink()
+    assert count_positives() == len(deaths)

@@ -191,7 +191,7 @@ async def _start_epoch(
     from mtfed.admin.addresses import parse_addresses
     from mtfed.admin.client import AdminClient
     from mtfed.admin.restore import restore_cluster
-    from mtfed.storage.seed import get_accounts
+    from mtfed.storage.seed import get_accounts, get_tags
 
     async with AdminClient(admin_directory, timeout_seconds=0, reason=reason) as client:
         is_drill = is_drill or await client.is_cluster_ready()
@@ -219,6 +219,9 @@ async def _start_epoch(
     print_line("Stop every replica of the earlier epochs, and never start one again.\n")
     print_start_commands(output_directory, configuration.replicas)
     print_line(f"\nRepeat each `admin apply` that came after version {version}, and every unused invitation.")
+    if tags := ", ".join(f"{tag} = {number}" for tag, number in get_tags(archive.dump).versions.items()):
+        print_line(f"The tags are again: {tags}.")
+        print_line("Move or delete any that you changed since, because `mtfed serve --tag` follows them.")
     print_line(f"The keys that were revoked or replaced with {admin_directory} stay invalid.")
     if names := [
         name for name, item in get_accounts(archive.dump).users.items() if item.role is Role.OPERATOR

@@ -48,8 +48,13 @@ def record_schema(
 def record_accepted_mapping(
     state: SiteState, features: tuple[FeatureSpec, ...], dataset: SiteDataset
 ) -> None:
-    """Call it after `record_schema`, with a `dataset` that has passed its inspection under `features`."""
-    if dataset.rules and (stored := read_schema_history(state)) and stored.features == features:
+    """Call it after `record_schema`, with a `dataset` that has passed its inspection under `features`.
+
+    Only labelled rows are inspected, so a dataset without any shows nothing.
+    """
+    if dataset.rules is None or not dataset.training.row_count:
+        return
+    if (stored := read_schema_history(state)) and stored.features == features:
         others = (item for item in stored.accepted if item.features != features)
         entry = AcceptedMapping(features=features, mapping=dataset.rules.mapping)
         _write_history(state, replace(stored, accepted=(entry, *others)), stored)

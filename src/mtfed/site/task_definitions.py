@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from mtfed.data.labels.derived.derivation import Results, derive_labels
 from mtfed.data.labels.derived.records import DerivationRecord, has_own_labels, read_derivation
+from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, read_rules
 from mtfed.protocol.base import Digest
 from mtfed.protocol.errors import ConfigurationError, DataError, StorageError
 from mtfed.protocol.learning import TaskSettings
@@ -62,16 +63,21 @@ def derive_site_labels(
             explanation = f"the site has not accepted its definition; {_ADVICE}"
             outcome.exclusions[name] = ExclusionReason.UNACCEPTED_DEFINITION, explanation
     is_isolated = policy.privacy_budget is not None
+    stated = (read_rules(state.rules_path) or DataRules()).stated
+    site_rules = None if stated == StatedRules() else stated
     results: Results = {}
     try:
-        results = derive_labels(directory, texts, isolates_subjects=is_isolated)
+        results = derive_labels(directory, texts, isolates_subjects=is_isolated, site_rules=site_rules)
     except (StorageError, ConfigurationError, PermissionError) as error:
         command = "mtfed data label" + " --isolate-subjects" * is_isolated
         message = (
             f"the site cannot derive labels: {error}. Run `{command}` as a user who may write {directory}"
         )
+        if site_rules:
+            message += f", after moving the rules that {state.rules_path} states to its {RULES_FILE}"
         for name, text in texts.items():
             record = stored[name]
+            record = record if record and (record.site_rules or None) == site_rules else None
             is_usable = record and record.definition == text and record.isolates_subjects >= is_isolated
             results[name] = record if record and is_usable else DataError(message)
         outcome.warnings.append(message)

@@ -38,10 +38,15 @@ def read_directory_rules(directory: Path, site_path: Path | None = None) -> Data
     """Read the rules of `directory`, with those that a site keeps for it in the file at `site_path`."""
     rules = read_rules(directory / RULES_FILE) or DataRules()
     rules = replace(rules, stated=merge_stated_rules(rules.stated, _read_zone_file(directory / IMPORT_FILE)))
-    if site_path and (site_rules := read_rules(site_path)):
-        stated = merge_stated_rules(site_rules.stated, rules.stated)
-        return replace(rules, stated=stated, proposed=(*site_rules.proposed, *rules.proposed))
-    return rules
+    return add_site_rules(rules, read_rules(site_path) if site_path else None)
+
+
+def add_site_rules(rules: DataRules, site_rules: DataRules | None) -> DataRules:
+    """Add to a directory's `rules` those of a site's state directory, which prevail."""
+    if site_rules is None:
+        return rules
+    stated = merge_stated_rules(site_rules.stated, rules.stated)
+    return replace(rules, stated=stated, proposed=(*site_rules.proposed, *rules.proposed))
 
 
 def _read_zone_file(path: Path) -> StatedRules:

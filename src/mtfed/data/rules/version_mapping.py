@@ -19,8 +19,8 @@ from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 
-_SCALING_TOLERANCE = 0.2
-"""In stds. A schema that is derived again from the same unit differs by less in the mean and the std."""
+_MEAN_RATIO_LIMIT, _STD_RATIO_LIMIT = 1.5, 3.0
+"""Without stated units, a mean and a std that change by less are those of another cohort in the same unit."""
 
 
 class SchemaMapping:
@@ -212,7 +212,12 @@ def _has_similar_scaling(first: FeatureSpec, second: FeatureSpec) -> bool:
     if (first.unit and second.unit) or first.mean is None or second.mean is None:
         return False
     assert first.std is not None and second.std is not None
-    return max(abs(first.mean - second.mean), abs(first.std - second.std)) < _SCALING_TOLERANCE * first.std
+    (low_mean, high_mean), (low_std, high_std) = (
+        sorted((first.mean, second.mean)),
+        sorted((first.std, second.std)),
+    )
+    is_near = high_mean - low_mean < low_std / 2 or high_mean < _MEAN_RATIO_LIMIT * low_mean
+    return is_near and high_std < _STD_RATIO_LIMIT * low_std
 
 
 def _get_unit(spec: FeatureSpec) -> str:

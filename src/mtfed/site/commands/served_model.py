@@ -9,7 +9,7 @@ from typing import Literal, get_args
 
 import msgspec
 
-from mtfed.data.dataset import SiteDataset, load_site_dataset, read_site_rules
+from mtfed.data.dataset import SiteDataset, load_site_dataset, load_unlabelled_dataset, read_site_rules
 from mtfed.data.labels.derived.records import find_definition_conflicts
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds import directory as layout
@@ -208,6 +208,11 @@ def check_mapping(state_directory: Path) -> None:
             policy=create_read_policy(configuration.policy),
             replaces_cache=False,
         )
+        if not dataset.training.row_count:
+            rows = load_unlabelled_dataset(
+                configuration.data_directory, features=history.features, rules=dataset.rules
+            )
+            dataset = replace(dataset, training=rows)
         if read_schema_history(state) is None:
             record_schema(state, history.features, history.tasks)
         record_accepted_mapping(state, history.features, dataset)

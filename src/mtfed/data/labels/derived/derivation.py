@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from datetime import datetime, timedelta
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.data.labels.derived.parts import PartReader, compute_reading_key, list_parts
@@ -18,7 +19,9 @@ from mtfed.data.labels.derived.records import (
 from mtfed.data.labels.derived.task_labels import TaskLabels
 from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
+from mtfed.data.rules.records import StatedRules
 from mtfed.data.store.updates import Update, stage_update
+from mtfed.protocol.base import encode
 from mtfed.protocol.errors import DataError
 from mtfed.protocol.task_definitions.documents import hash_definition
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -32,19 +35,23 @@ Results = dict[str, DerivationRecord | DataError]
 def refresh_labels(
     directory: Path, report_progress: ProgressCallback = ignore_progress, *, isolates_subjects: bool = False
 ) -> Results:
-    """Derive each task that has a stored definition again. One whose subjects were isolated keeps that."""
+    """Derive each task that has a stored definition again. It keeps its isolation and its site's rules."""
     records = {
         task: record for task in list_derived_tasks(directory) if (record := read_derivation(directory, task))
     }
+    groups: dict[bytes, dict[str, str]] = {}
+    for task, item in records.items():
+        key = encode([item.isolates_subjects or isolates_subjects, item.site_rules or None])
+        groups.setdefault(key, {})[task] = item.definition
     results: Results = {}
-    for is_isolated in (False, True):
-        texts = {
-            task: item.definition
-            for task, item in records.items()
-            if (item.isolates_subjects or isolates_subjects) == is_isolated
-        }
+    for texts in groups.values():
+        first = records[next(iter(texts))]
         results |= derive_labels(
-            directory, texts, isolates_subjects=is_isolated, report_progress=report_progress
+            directory,
+            texts,
+            isolates_subjects=first.isolates_subjects or isolates_subjects,
+            site_rules=first.site_rules or None,
+            report_progress=report_progress,
         )
     return results
 
@@ -54,6 +61,7 @@ def derive_labels(
     definitions: Mapping[str, str],
     *,
     isolates_subjects: bool = False,
+    site_rules: StatedRules | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Results:
     """`definitions` has each task's canonical text. If all labels are current, it takes no lock."""
@@ -64,27 +72,28 @@ def derive_labels(
             f"{directory} has its own labels of task {own_tasks[0]}; move labels/{own_tasks[0]} away to "
             "derive them instead"
         )
-    tasks = _list_derivations(directory, definitions, isolates_subjects)
+    tasks = _list_derivations(directory, definitions, isolates_subjects, site_rules)
     if any(task.is_outdated for task in tasks):
         migrate_directory(directory)
         with stage_update(directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS) as update:
-            tasks = _list_derivations(directory, definitions, isolates_subjects)
+            tasks = _list_derivations(directory, definitions, isolates_subjects, site_rules)
             outdated = [task for task in tasks if task.is_outdated]
-            _derive_tasks(
-                update, outdated, PartReader(update, isolates_subjects=isolates_subjects), report_progress
-            )
+            reader = PartReader(update, site_rules, isolates_subjects=isolates_subjects)
+            _derive_tasks(update, outdated, reader, report_progress)
     return {task.name: task.error or task.record for task in tasks}
 
 
 def _list_derivations(
-    directory: Path, definitions: Mapping[str, str], isolates_subjects: bool
+    directory: Path, definitions: Mapping[str, str], isolates_subjects: bool, site_rules: StatedRules | None
 ) -> list[TaskLabels]:
     fingerprint = layout.compute_files_fingerprint(directory, layout.list_event_files(directory))
     record = DerivationRecord(
+        format_version=2 if site_rules else 1,
         hash="",
         definition="",
         isolates_subjects=isolates_subjects,
-        reading_key=compute_reading_key(directory),
+        reading_key=compute_reading_key(directory, site_rules),
+        site_rules=site_rules or UNSET,
         events_fingerprint=fingerprint,
         data_end=None,
         parts={},

@@ -18,7 +18,8 @@ from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.normalization import ReadRules, normalize_events
-from mtfed.data.rules.selection import read_directory_rules
+from mtfed.data.rules.records import DataRules, StatedRules
+from mtfed.data.rules.selection import add_site_rules, read_directory_rules
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
@@ -29,9 +30,15 @@ _PARTS_PER_FILE = 32
 """A site opens every label file at each load."""
 
 
-def compute_reading_key(directory: Path) -> Digest:
+def _read_rules(directory: Path, site_rules: StatedRules | None) -> DataRules:
+    return add_site_rules(
+        read_directory_rules(directory), DataRules(stated=site_rules) if site_rules else None
+    )
+
+
+def compute_reading_key(directory: Path, site_rules: StatedRules | None) -> Digest:
     """Hash what decides the reading of unchanged events. An import's proposals apply to its own rows."""
-    rules = read_directory_rules(directory)
+    rules = _read_rules(directory, site_rules)
     proposals = [replace(item, label_codes={}) for item in rules.proposed if not item.batch]
     zones = sorted({name for item in rules.proposed for name in item.time_zones})
     paths = (directory / name for name in (layout.MAPPING_FILE, layout.METADATA_FILE))
@@ -67,8 +74,9 @@ def list_parts(update: Update) -> dict[str, Part]:
 
 
 class PartReader:
-    def __init__(self, update: Update, *, isolates_subjects: bool) -> None:
-        self._reader = MedsReader(update.directory, ReadPolicy(isolates_subjects=isolates_subjects))
+    def __init__(self, update: Update, site_rules: StatedRules | None, *, isolates_subjects: bool) -> None:
+        policy = ReadPolicy(isolates_subjects=isolates_subjects)
+        self._reader = MedsReader(update.directory, policy, _read_rules(update.directory, site_rules))
         self._temporary_directory, self._zone_check = update.scratch_directory, TimeZoneCheck()
         self.mapping = self._reader.mapping
 

@@ -6,7 +6,10 @@ from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from mtfed.data.meds.directory import find_task_directory, list_label_files, list_task_directories
+from mtfed.data.rules.records import StatedRules
 from mtfed.data.store.batches import read_record
 from mtfed.protocol.base import Count, Digest, Struct
 from mtfed.protocol.learning import TaskSettings
@@ -32,13 +35,16 @@ class PartRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class DerivationRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """A record with `site_rules` has version 2."""
     hash: Digest
     definition: str
     isolates_subjects: bool
     """Whether no subject's rows have affected another's labels, which a privacy budget requires."""
     reading_key: Digest
     """It hashes the rules and the mapping."""
+    site_rules: StatedRules | UnsetType = UNSET
+    """Those that a site states in its state directory. A later import derives by them too."""
     events_fingerprint: Digest
     data_end: datetime | None
     parts: dict[str, PartRecord]

@@ -1,0 +1,107 @@
+"""A version gets values in the unit of its own schema, or a refusal, wherever the mapping has moved on."""
+
+from datetime import datetime
+
+import polars as pl
+import pytest
+
+from mtfed.data.rules.mapping import CodeMapping, apply_pinned_lines
+from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.records import DataRules, MappingRecord
+from mtfed.data.rules.unit_names import normalize_unit
+from mtfed.data.rules.version_mapping import SchemaMapping, pin_directory_lines, pin_site_lines
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataMismatchError
+
+RATE = FeatureSpec(code="HR", mean=80, std=10)
+OLD = (RATE, FeatureSpec(code="LACTATE", mean=2, std=2, unit="mmol/L"))
+NEW = (RATE, FeatureSpec(code="LACTATE", mean=18, std=18, unit="mg/dL"))
+OLD_UNSTATED = (RATE, FeatureSpec(code="LACTATE", mean=2, std=2))
+NEW_UNSTATED = (RATE, FeatureSpec(code="LACTATE", mean=18, std=18))
+REDERIVED = (RATE, FeatureSpec(code="LACTATE", mean=2.8, std=3.5))
+RENAMED = (RATE, FeatureSpec(code="LAB//LAC", mean=2, std=2, unit="mmol/L"))
+SPLIT = (*OLD, FeatureSpec(code="ARTERIAL_LACTATE", mean=2, std=2, unit="mmol/L"))
+REFUSED = "refused"
+
+
+def create_lines(text):
+    """Each line is `local code,unit,code,factor`."""
+    return [
+        MappingRecord(
+            local_code=local_code,
+            local_unit=normalize_unit(unit),
+            code=code or None,
+            factor=float(factor or 1),
+            is_conversion=bool(factor),
+        )
+        for local_code, unit, code, factor in (line.split(",") for line in text.split())
+    ]
+
+
+def read_value(features, lines, code, unit):
+    """Return what a version with `features` gets for the value 4, or None if it gets no event."""
+    stored = pl.DataFrame(
+        {
+            "subject_id": 1,
+            "time": datetime(2024, 1, 1, 8, 5),
+            "code": code,
+            "numeric_value": 4.0,
+            "unit": unit,
+        },
+        schema_overrides={"subject_id": pl.Int64, "numeric_value": pl.Float32, "unit": pl.String},
+    )
+    try:
+        events = normalize_events(stored, ReadRules(DataRules(), CodeMapping.from_records(lines), features))
+    except DataMismatchError:
+        return REFUSED
+    return next(iter(events.drop_nulls("code_index")["numeric_value"]), None)
+
+
+SITE_CASES = {  # The site's schemas with their accepted lines, its current lines, the event and its value.
+    "added factor": ([(OLD, ""), (NEW, None)], "LACTATE,mmol/L,LACTATE,9", "LACTATE", "mmol/L", 4),
+    "no units": ([(OLD_UNSTATED, ""), (NEW_UNSTATED, None)], "LACTATE,,LACTATE,9", "lactate", None, 4),
+    "factor in advance": ([(OLD, "")], "LACTATE,,LACTATE,9", "LACTATE", None, 4),
+    "deleted factor": ([(OLD, "LACTATE,,LACTATE,0.25"), (NEW, "")], "", "LACTATE", None, 1),
+    "deleted in advance": ([(OLD, "LACTATE,,LACTATE,0.25")], "", "LACTATE", None, 1),
+    "changed factor": ([(OLD, "LAC,,LACTATE,2"), (NEW, None)], "LAC,,LACTATE,18", "LAC", None, 8),
+    "renamed code": ([(OLD, ""), (RENAMED, None)], "LACTATE,,LAB//LAC,", "LACTATE", None, 4),
+    "removed code": ([(OLD, "LAC,,LACTATE,"), ((RATE,), "")], "", "LAC", None, 4),
+    "split code": ([(OLD, "ART,,LACTATE,"), (SPLIT, None)], "ART,,ARTERIAL_LACTATE,", "ART", None, 4),
+    "discarded code": ([(OLD, "LAC,,LACTATE,"), (NEW, None)], "LAC,,,", "LAC", None, None),
+    "new line": ([(OLD, ""), (NEW, None)], "PULSE,,HR,2", "PULSE", None, 8),
+    "line for another unit": ([(OLD, "")], "LACTATE,mg/dL,LACTATE,0.25", "LACTATE", "mg/dL", 1),
+    "accepted correction": ([(OLD, "HR,,HR,3"), (NEW, "HR,,HR,2")], "HR,,HR,2", "HR", None, 8),
+    "later local code": ([(OLD, ""), (NEW, None)], "POC,,LACTATE,", "POC", None, REFUSED),
+    "later local code with unit": ([(OLD, ""), (NEW, None)], "POC,,LACTATE,9", "POC", "mmol/L", 4),
+    "changed source": ([(OLD, ""), (NEW, "")], "", "LACTATE", None, REFUSED),
+    "later enrollment": ([(OLD, None), (NEW, None)], "LACTATE,,LACTATE,9", "LACTATE", None, REFUSED),
+    "rederived and accepted": ([(OLD_UNSTATED, ""), (REDERIVED, "")], "", "LACTATE", None, 4),
+    "rederived schema": ([(OLD_UNSTATED, None), (REDERIVED, None)], "LAC,,LACTATE,2", "LAC", None, 8),
+}
+
+
+@pytest.mark.parametrize(("history", "text", "code", "unit", "expected"), SITE_CASES.values(), ids=SITE_CASES)
+def test_the_first_schemas_version_reads_a_value_as_in_its_training(history, text, code, unit, expected):
+    features, lines = history[0][0], create_lines(text)
+    accepted = [
+        SchemaMapping(schema, create_lines(item)) for schema, item in history[::-1] if item is not None
+    ]
+    pinned = pin_site_lines(features, SchemaMapping(history[-1][0], lines), accepted)
+    assert read_value(features, apply_pinned_lines(lines, pinned.lines), code, unit) == expected
+
+
+@pytest.mark.parametrize(
+    ("exported", "text", "unit", "expected"),
+    [
+        ("", "LACTATE,mmol/L,LACTATE,9", "mmol/L", 4),
+        ("", "LACTATE,,LACTATE,9", None, REFUSED),
+        ("LACTATE,,LACTATE,0.25", "", None, REFUSED),
+        ("", "LACTATE,mg/dL,LACTATE,0.25", "mg/dL", 1),
+        (None, "LACTATE,mmol/L,LACTATE,9", "mmol/L", REFUSED),
+        (None, "LACTATE,,LACTATE,0.25", None, 1),
+    ],
+)
+def test_an_export_takes_no_conversion_that_may_be_another_schemas(exported, text, unit, expected):
+    lines, exported_lines = create_lines(text), None if exported is None else create_lines(exported)
+    pinned_lines = pin_directory_lines(OLD, CodeMapping.from_records(lines), exported_lines)
+    assert read_value(OLD, apply_pinned_lines(lines, pinned_lines), "LACTATE", unit) == expected
