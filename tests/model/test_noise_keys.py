@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from mtfed.data.dataset import SiteDataset
 from mtfed.tasks.statistics import flatten_statistics
 from tests.model.training_setup import (
     create_directive,
@@ -75,3 +76,12 @@ def test_without_masks_a_repeated_round_gives_no_second_estimate(tmp_path, has_m
         for number in (1, 2)
     )
     assert list(map(np.array_equal, list_parts(first), list_parts(second))) == [not has_masks] * 3
+
+
+def test_the_terms_of_an_hourly_task_are_repeated_without_another_task(train_round):
+    site = create_site_dataset()
+    dataset = SiteDataset(
+        dataclasses.replace(site.training, subject_ids=np.arange(1000) // 10), site.validation
+    )
+    first, second = (train_round(dataset, names).tasks["level"] for names in (("days", "level"), ("level",)))
+    assert first["head"] == second["head"]

@@ -30,16 +30,17 @@ def find_unreportable_tasks(training: Dataset, tasks: Mapping[str, TaskSettings]
     for name, task in tasks.items():
         if not create_task_type(task).is_continuous or name not in training.labels:
             continue
-        clipped_count = np.count_nonzero(_find_clipped_rows(training, name, task))
-        count = np.count_nonzero(~np.isnan(training.labels[name]))
+        masks = _find_clipped_rows(training, name, task), ~np.isnan(training.labels[name])
+        clipped_counts, counts = map(training.subject_index.count_rows, masks)
+        # All subjects count equally, because a missing report would otherwise show one long stay.
         if (
-            clipped_count > _MAXIMUM_CLIPPED_FRACTION * count
-            and count_clipped_subjects(training, name, task) >= _MINIMUM_CLIPPED_SUBJECT_COUNT
+            np.sum(clipped_counts / counts.clip(min=1)) > _MAXIMUM_CLIPPED_FRACTION * np.count_nonzero(counts)
+            and np.count_nonzero(clipped_counts) >= _MINIMUM_CLIPPED_SUBJECT_COUNT
         ):
             messages[name] = (
-                f"{clipped_count} of its {count} labels are over {REPORTED_VALUE_LIMIT:g} std from the "
-                f"task's mean (mean = {task.mean:g}, std = {task.std:g}), so this site reports no metrics "
-                "for it; ask the administrator for a task with their mean and std"
+                f"{clipped_counts.sum()} of its {counts.sum()} labels are over {REPORTED_VALUE_LIMIT:g} std "
+                f"from the task's mean (mean = {task.mean:g}, std = {task.std:g}), so this site reports no "
+                "metrics for it; ask the administrator for a task with their mean and std"
             )
     return messages
 

@@ -17,6 +17,8 @@ from mtfed.model.losses import TaskLoss
 
 _VARIANCE_FLOOR = 0.3
 """The embeddings' variance is at least this fraction of their squared norm. A few rows underestimate it."""
+_OUTLIER_RATIO = 4
+"""A row counts in that variance with at most this multiple of the median, because the noise follows it."""
 _CURVATURE_EXPONENT = 0.7
 """A training head's weights have a rate that is inversely proportional to this power of the curvature."""
 _WEIGHT_RATE_FACTOR = 3.0
@@ -35,12 +37,23 @@ class LocalTask:
     training_head: Tensor
     loss_weight: float
     squared_error: float
-    """The mean over the whole federation, or the site's own before the federation has measured it."""
-    minimum_squared_error: float = 0.0
-    """A floor on `squared_error` in the encoder's rate. A site with one class has almost none of its own."""
+    """The mean over the whole federation, or a default before the federation has measured it."""
+    has_own_scale: bool = False
+    """Whether `squared_error` and the bias are instead those of the site's labels."""
     error_limit: float = math.inf
     noise_scale: float = 0.0
     """The standard deviation of the encoder's noise, as a weighted sum of errors over all of the steps."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class StepBounds:
+    """The most that one subject's own rows add to a training head's delta, times the site's subject count.
+
+    They hold for the mean over the secret draws of the rows.
+    """
+
+    weights: float
+    mean_output: float
 
 
 class TrainingHeads:
@@ -63,9 +76,7 @@ class TrainingHeads:
         self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
         self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
         self._task_losses = [task.task_loss for task in tasks]
-        self._expected_squared_errors = torch.tensor(
-            [max(task.squared_error, task.minimum_squared_error) for task in tasks]
-        )
+        self._expected_squared_errors = torch.tensor([task.squared_error for task in tasks])
         self._loss_weights = torch.tensor(
             [
                 task.loss_weight * task.task_loss.task_type.compute_loss_scale(task.squared_error)
@@ -78,7 +89,7 @@ class TrainingHeads:
         maximum_curvatures = torch.tensor([task.task_loss.task_type.maximum_curvature for task in tasks])
         self._rate_divisors = maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
         self._rates = learning_rate / self._rate_divisors
-        self._step_count = 0
+        self._step_count, self._inverse_deviation_sum = 0, 0.0
         self._gradient_bounds = torch.zeros(len(tasks))
         """The norm of each head's steps so far at a rate of 1, if no two rows' gradients cancel."""
         self._bias_rates = learning_rate / curvatures
@@ -87,36 +98,43 @@ class TrainingHeads:
         self.has_noise = bool(self._noise_scales.any())
         self._error_sum = self._expected_error_sum = 0.0
 
-    def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
-        """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
+    def train_batch(
+        self, embeddings: Tensor, targets: Tensor, row_weights: Tensor, subject_weights: Tensor
+    ) -> Tensor:
+        """Take one step, and return the gradient of the weighted loss with respect to `embeddings`.
+
+        `subject_weights` has the weight of each row's subject, relative to the mean subject's. In the heads'
+        step none counts more than that, and no embedding more than one at the RMS distance from the mean.
+        """
         weights, biases = split_head(self.heads).weights, split_head(self.heads).bias
         columns = zip(
             self._task_losses, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
         )
         errors = torch.stack([task_loss.compute_gradients(*pair) for task_loss, *pair in columns], dim=1)
         errors = errors.clamp(-self._error_limits, self._error_limits)
-        bias_gradients = (errors * row_weights).sum(0)
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
-        mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        mean_errors = (errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
         centered_errors = errors - mean_errors
         gradient = self._propagate_errors(centered_errors * row_weights)
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * centered_errors.square()).sum())
         self._expected_error_sum += float((sensitivities * self._expected_squared_errors).sum())
 
-        steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
+        terms, mean = errors * row_weights / subject_weights.clamp(min=1), embeddings.mean(0)
         centered = embeddings - mean
-        variance = centered.square().sum(1).mean().clamp(min=self._minimum_variance)
-        weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
+        squares = centered.square().sum(1)
+        variance = squares.clamp(max=_OUTLIER_RATIO * squares.median()).mean()
+        variance = variance.clamp(min=self._minimum_variance)
+        centered /= (squares / variance).clamp(min=1).sqrt()[:, None]
+        weight_steps = _WEIGHT_RATE_FACTOR * (terms * self._rates).T @ centered / variance
         weights -= weight_steps
-        bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+        bias_steps = (terms.sum(0) * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
         # The second term keeps the weights' step from changing the output at the mean embedding.
         biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
         self._step_count += 1
-        self._gradient_bounds += (
-            centered.norm(dim=1) @ (errors * row_weights).abs() * (1 + mean.norm()) / variance
-        )
+        self._inverse_deviation_sum += float(variance.rsqrt())
+        self._gradient_bounds += centered.norm(dim=1) @ terms.abs() * (1 + mean.norm()) / variance
         return gradient
 
     def compute_delta_bounds(self, learning_rate: float) -> Tensor:
@@ -138,10 +156,13 @@ class TrainingHeads:
         weights = self._initial_weights.lerp(split_head(self.heads).weights, self._local_fractions)
         return (errors * self._loss_weights) @ weights
 
-    def estimate_influence(self, index: int, embeddings: Tensor) -> float:
-        """Return the norm of one step of task `index` that a subject with an error of 1 adds to the sum."""
-        variance = max(float(embeddings.var(0, correction=0).sum()), self._minimum_variance)
-        return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / math.sqrt(variance)
+    def compute_step_bounds(self, index: int) -> StepBounds:
+        """Return the bounds of task `index` for the past steps."""
+        limit = float(self._error_limits[index])
+        return StepBounds(
+            weights=limit * _WEIGHT_RATE_FACTOR * float(self._rates[index]) * self._inverse_deviation_sum,
+            mean_output=limit * _BIAS_RATE_FACTOR * float(self._bias_rates[index]) * self._step_count,
+        )
 
     def get_error_ratio(self) -> float:
         """Return the RMS of the centered errors so far, relative to its expected value in the federation.

@@ -33,7 +33,7 @@ from mtfed.model.training.subject_rows import (
     map_subject_rows,
     split_subjects,
 )
-from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
+from mtfed.model.training.subject_sums import BoundedSum, SubjectSum, equalize_subject_weights
 from mtfed.model.training.targets import correct_selection_bias, scale_labels
 from mtfed.model.training.validation import sample_validation_subjects
 from mtfed.protocol.finishing import PathState
@@ -98,7 +98,10 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
             bias, path_scale, head_scale = state.coefficients
             path_outputs = scored.path_outputs.clamp(-state.path_limit, state.path_limit)
             outputs = bias + path_scale * path_outputs + head_scale * scored.head_outputs
-            targets = correct_selection_bias(context, name, outputs, scored.targets, scored.weights)
+            weights = equalize_subject_weights(scored.weights.numpy(), scored.subject_indexes.numpy())
+            targets = correct_selection_bias(
+                context, name, outputs, scored.targets, torch.from_numpy(weights)
+            )
             parts[0][name] = dataclasses.replace(scored, targets=targets)
         terms = [compute_finishing_terms(state, loss, part[name]) for part in parts]
         if context.has_budget:

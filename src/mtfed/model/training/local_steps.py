@@ -12,16 +12,16 @@ from torch import Tensor
 from mtfed.codec import Vector
 from mtfed.codec.subspace import reduce_layout
 from mtfed.model.training.anchors import AnchorLoss
+from mtfed.model.training.head_noise import add_head_noise
 from mtfed.model.training.head_statistics import (
     EmbeddingCache,
-    add_head_noise,
     add_head_statistics,
-    create_local_task,
     draw_head_sample,
     split_head_sample,
 )
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
+from mtfed.model.training.local_tasks import create_local_task
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget, RowLimits
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
@@ -91,9 +91,7 @@ def train_locally(
     for index, (name, rows) in enumerate(samples.items()):
         add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
         if context.minimum_subject_count:
-            add_head_noise(
-                context, name, rows, tasks[index], heads.estimate_influence(index, rows.embeddings)
-            )
+            add_head_noise(context, name, rows, tasks[index], heads.compute_step_bounds(index))
     if cache.row_count >= _LARGE_SAMPLE_SIZE:
         release_free_memory()
     return result
@@ -144,6 +142,7 @@ def _train_encoder(
         else scale_labels(context, context.dataset.training.labels, rows)
     )
     targets = mix_incumbent_predictions(context, targets, batches.sample)
+    subject_weights = torch.from_numpy(context.sampler.weigh_subjects(directive.loss_weights, rows))
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
     )
@@ -161,7 +160,9 @@ def _train_encoder(
             batch = features.gather_batch(rows[draws])
             outputs, factors = encoder.embed(batch), features.compute_weight_factors(batch)[:, None]
             embeddings = outputs.detach().cpu()
-            gradient = heads.train_batch(embeddings, targets[draws], factors * weights[draws])
+            gradient = heads.train_batch(
+                embeddings, targets[draws], factors * weights[draws], subject_weights[draws]
+            )
             gradient += factors * anchor_loss.compute_gradient(embeddings, rows[draws])
             _propagate_gradient(outputs, gradient)
             optimizer.apply_gradients(heads.get_error_ratio())

@@ -162,17 +162,20 @@ class RowSampler:
     ) -> Sample:
         """Return distinct rows for the heads' terms. A task's weights estimate those of `row_weights`.
 
-        `row_ratios` has the federation's row ratio for each task, or 0 for the site's own. `fraction` reduces
-        the sample. The weights are divided by `compute_expansion_factor`, because the bound on a subject's
-        term would clip larger ones.
+        `row_ratios` has the federation's row ratio for each task. While that is 0, every subject has the
+        weight 1: the site's own ratio would let one subject change all terms. `fraction` reduces the sample.
+        The weights are divided by `compute_expansion_factor`, because the bound on a subject's term would
+        clip larger ones. A task's rows do not depend on the other tasks.
         """
         subject_draws, row_key = generator.random(len(self.index)), int(generator.integers(2**63))
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
             factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
-            row_ratio = row_ratio or estimate_row_ratio(self.row_counts[task])
-            kept_fractions = self.count_weighted_rows(task, row_ratio) / self.row_counts[task].clip(min=1)
+            row_counts = self.row_counts[task].clip(min=1)
+            kept_fractions = self.count_weighted_rows(task, row_ratio) / row_counts
+            row_weights = kept_fractions / row_ratio if row_ratio else 1 / row_counts
+            task_generator = np.random.default_rng([row_key, *task.encode()])
             for label_class in self.classes[task]:
                 class_row_count = kept_fractions @ label_class.row_counts
                 probabilities = np.minimum(row_budget / class_row_count * kept_fractions, 1)
@@ -187,17 +190,17 @@ class RowSampler:
                 # The additions do not depend on the other draws, so they leave no bias.
                 if subject_fraction * probabilities[label_class.row_counts > 0].min() < 1:
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
-                    rows = np.union1d(rows, label_class.draw_subjects(count, generator))
+                    rows = np.union1d(rows, label_class.draw_subjects(count, task_generator))
                 subjects = self.index.find_subjects(rows)
                 inclusions = subject_fraction * probabilities[subjects]
                 inclusions += (1 - inclusions) * label_class.compute_probabilities(count, rows)
                 parts.append(rows)
-                weights.append(kept_fractions[subjects] / (factor * row_ratio * inclusions))
+                weights.append(row_weights[subjects] / (factor * inclusions))
             selections.append((np.concatenate(parts), np.concatenate(weights)))
         all_rows = merge_indexes(rows for rows, _ in selections)
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
-        for index, (rows, row_weights) in enumerate(selections):
-            sample.weights[all_rows.searchsorted(rows), index] = row_weights
+        for index, (rows, task_weights) in enumerate(selections):
+            sample.weights[all_rows.searchsorted(rows), index] = task_weights
         return sample
 
     def draw_batches(
@@ -296,6 +299,15 @@ class RowSampler:
             order[boundaries.searchsorted(boundaries[stop - 1] - remainders).clip(first, stop - 1)]
         ]
         return draws
+
+    def weigh_subjects(self, tasks: Collection[str], rows: Rows) -> Vector:
+        """Return `[len(rows), len(tasks)]`: the weight of each row's subject over the mean subject's."""
+        subjects = self.index.find_subjects(rows)
+        columns = [
+            self.subject_counts[task] * self._row_weights[task][subjects] * self.row_counts[task][subjects]
+            for task in tasks
+        ]
+        return np.stack(columns, 1).astype(np.float32)
 
     def _weigh_rows(self, tasks: Collection[str], rows: Rows) -> NDArray[np.float64]:
         """Return `[len(rows), len(tasks)]`."""

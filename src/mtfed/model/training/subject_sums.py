@@ -91,6 +91,12 @@ def sum_group(items: Sequence[SubjectSum]) -> Doubles:
     return sum_bounded_terms(np.hstack([item.terms / item.bound for item in items]), first.subject_ids, 1.0)
 
 
+def equalize_subject_weights(weights: NDArray[np.floating], subject_indexes: NDArray[np.integer]) -> Doubles:
+    """Return the rows' `weights`, scaled so that all subjects have the same part of a total of 1."""
+    equalized: Doubles = weights / np.bincount(subject_indexes, weights)[subject_indexes]
+    return equalized / math.fsum(equalized)
+
+
 def compute_noise_share(site_count: int, expansion_factor: float = 1.0) -> float:
     """Return the factor on a sum's noise that gives one of `site_count` sites its share.
 

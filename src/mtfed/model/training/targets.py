@@ -39,7 +39,10 @@ def _compute_label_limit(training: Dataset, name: str, task: TaskSettings) -> fl
 def correct_selection_bias(
     context: RoundContext, name: str, outputs: Tensor, targets: Tensor, weights: Tensor
 ) -> Tensor:
-    """Return `targets`, less the excess of positives that passing the site's class minimum implies."""
+    """Return `targets`, less the excess of positives that passing the site's class minimum implies.
+
+    The correction enters all subjects' terms, so `weights` must not let a long stay count for several.
+    """
     task_loss, sampler = create_task_loss(context.directive.tasks[name]), context.sampler
     if task_loss.task_type.is_continuous or not context.class_minimum:
         return targets
@@ -56,9 +59,11 @@ def correct_selection_bias(
 
 def compute_head_targets(context: RoundContext, sample: Sample, embeddings: Tensor) -> Tensor:
     """Return the targets of the heads' sums, which bound each subject's term by itself."""
-    targets = scale_labels(context, context.dataset.training.labels, sample.rows)
+    targets, sampler = scale_labels(context, context.dataset.training.labels, sample.rows), context.sampler
     for name, cells, outputs, weights in _iterate_tasks(context, sample, embeddings, targets):
-        targets[cells] = correct_selection_bias(context, name, outputs, targets[cells], weights)
+        row_counts = sampler.row_counts[name][sampler.index.find_subjects(sample.rows[cells[0]])]
+        equal_weights = weights / torch.from_numpy(row_counts.astype(np.float32))
+        targets[cells] = correct_selection_bias(context, name, outputs, targets[cells], equal_weights)
     return targets
 
 

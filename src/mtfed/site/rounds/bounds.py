@@ -37,8 +37,8 @@ _SAMPLING_MARGIN = 2
 """A head sample, which has hundreds of subjects, stands for less than this multiple of the site's."""
 _TRAINING_DELTA_LIMIT = 1.4
 """For each subject and local step, at a `head_learning_rate` of 1."""
-_TRAINING_NOISE_LIMIT = 16
-"""About twice the largest `TrainingHeads.estimate_influence`, at a rate, a curvature and a norm of 1."""
+_TRAINING_NOISE_LIMIT = 32
+"""About twice the largest noise of one step's weights, at a rate, a curvature and a norm of 1."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,223 @@
+"""Compares one subject's effect on every value of an update with the noise that docs/privacy.md states.
+
+A value without an entry in `EXACT_FIELDS`, `REPORT_FIELDS`, `COVERED_FIELDS` or `VOTE_FIELD` fails.
+tests/tasks/test_score_counts.py does the same for an evaluation's counts.
+"""
+
+import dataclasses
+import math
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mtfed.learning import label_scale
+from mtfed.protocol.learning import TaskSettings
+from mtfed.site.configuration import Policy, PrivacyBudget
+from mtfed.site.privacy_ledger import PrivacyLedger
+from mtfed.tasks import create_task_type
+from mtfed.tasks.statistics import flatten_statistics
+from mtfed.tasks.votes import VOTE_FIELD
+from mtfed.updates.encoding import TrainingResult
+from tests.model import neighbors
+from tests.model.neighbors import TASKS, add_subject, create_site, create_trainer, list_values, run_round
+
+EXACT_FIELDS = {
+    "subject_count": 1,
+    "row_count": 40,
+    "excess_noise_variance": 0,
+    "validation.subject_count": 1,
+    "validation.perturbed_subject_count": 1,
+    "validation.training_subject_count": 1,
+    "validation.revised_subject_count": 0,
+    "validation.site_count": 0,
+    "validation.perturbed_site_count": 0,
+}
+"""They have no noise. A subject of up to 40 rows changes each by at most this."""
+REPORT_FIELDS = {
+    "validation.label_sum": (1, 5),
+    "validation.prediction_sum": (1, 5),
+    "validation.loss_sum": (10, 100),
+    "validation.pair_sum": (1, 0),
+    "validation.concordance_sum": (1, 0),
+    "validation.squared_label_sum": (0, 25),
+    "validation.clipped_subject_sum": (0, 1),
+}
+"""The bound of a row's term, for an outcome and for a regression. The noise is 1 to 8 in a masked sum."""
+COVERED_FIELDS = {
+    "head": 2.2,
+    "clipped_sum": 2.2,
+    **dict.fromkeys(["squared_error_sum", "training_weights", "training_output"]),
+    **dict.fromkeys(["path_moment", "path_center", "path_gradient", "residual_moment", "residual_gradient"]),
+    **dict.fromkeys(["validation_gradient", "finishing_curvature", "finishing_mean", "comparison"]),
+    **dict.fromkeys(["fold_gradient", "fold_variance", "fold_lender"]),
+}
+"""Their noise is at least twice one subject's effect. It has this standard deviation, where that is fixed."""
+
+SITE = create_site()
+WITH_POSITIVE = add_subject(SITE)
+NEIGHBORS = {
+    "one more positive": (SITE, WITH_POSITIVE, 1),
+    "without an extreme subject": (add_subject(SITE, is_extreme=True), SITE, 1),
+    "one more long stay": (SITE, add_subject(SITE, row_count=40), 1),
+    "other labels": (add_subject(SITE, is_high=False), WITH_POSITIVE, 2),
+    "one more validation subject": (SITE, add_subject(SITE, "validation", is_extreme=True, row_count=40), 1),
+}
+"""Two data sets, and the number of additions and removals between them."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Effect:
+    label: str
+    task: TaskSettings
+    field: str
+    is_masked: bool
+    subject_change_count: int
+    norm: float
+    noise_scales: tuple[float, float]
+    """Those of each value of the task's sum, with either data set."""
+
+
+@pytest.fixture(scope="module")
+def rounds(tmp_path_factory):
+    return neighbors.record_rounds(tmp_path_factory.mktemp("rounds"))
+
+
+def measure_values(item, site, mean_embedding):
+    """Return the values without noise, and the scale of the noise in each field's sum."""
+    trainer = create_trainer(item.definition, site)
+
+    def compute_values(has_noise):
+        result = run_round(trainer, item, has_noise=has_noise)
+        assert not result.is_scaled_down and not result.release_cost
+        return list_values(result, mean_embedding)
+
+    exact, noisy = compute_values(lambda _: False), compute_values(lambda _: True)
+    if item.assignment.code:  # The bias also has a function of the weights' noise, which hides nothing.
+        scalars = compute_values(lambda length: length == 1)
+        noisy |= {key: values for key, values in scalars.items() if key[-1] == "training_output"}
+    site_counts = item.assignment.directive.noise_site_counts
+    return exact, {
+        key: np.abs(noisy[key] - exact[key]).min() * math.sqrt(site_counts[key[0]]) for key in exact
+    }
+
+
+def measure_effects(rounds, names=tuple(NEIGHBORS)):
+    effects = []
+    for item in rounds:
+        mean_embedding = neighbors.compute_mean_embedding(item, SITE)
+        sites = {id(site): site for name in names for site in NEIGHBORS[name][:2]}
+        measurements = {key: measure_values(item, site, mean_embedding) for key, site in sites.items()}
+        for name in names:
+            *pair, change_count = NEIGHBORS[name]
+            (first, first_scales), (second, second_scales) = (measurements[id(site)] for site in pair)
+            assert first.keys() == second.keys()
+            effects += [
+                Effect(
+                    label=f"{key} in round {item.assignment.round_number}, {name}",
+                    task=TASKS[key[0]],
+                    field=key[-1],
+                    is_masked=item.assignment.masking is not None,
+                    subject_change_count=change_count,
+                    norm=float(np.linalg.norm(second[key] - first[key])),
+                    noise_scales=(first_scales[key], second_scales[key]),
+                )
+                for key in first
+            ]
+    return effects
+
+
+def is_within_stated_noise(effect):
+    field, norm, (scale, other_scale) = effect.field, effect.norm, effect.noise_scales
+    if field in EXACT_FIELDS:
+        return norm <= EXACT_FIELDS[field] and not scale
+    if field in REPORT_FIELDS:
+        bound = REPORT_FIELDS[field][create_task_type(effect.task).is_continuous]
+        has_noise = 0.999 <= scale <= 8.001 or not (effect.is_masked and norm)
+        # A subject weighs up to 3, and randomizing the labels widens their range.
+        return norm <= 3 * 2 * bound * effect.subject_change_count and has_noise
+    if field == VOTE_FIELD:
+        return norm <= math.sqrt(28) and scale == pytest.approx(0.1)
+    if field not in COVERED_FIELDS:
+        return False
+    return (
+        norm <= 0.501 * effect.subject_change_count * max(scale, other_scale)
+        and scale >= 0.999 * (COVERED_FIELDS[field] or 1e-3)
+        and other_scale == pytest.approx(scale, rel=0.15)
+    )
+
+
+def assert_stated_noise(effects):
+    faults = "\n".join(
+        f"{effect.label}: moved by {effect.norm:.3g}, with noise of {np.round(effect.noise_scales, 3)}"
+        for effect in effects
+        if not is_within_stated_noise(effect)
+    )
+    if faults:
+        raise AssertionError(faults)
+
+
+def test_a_result_has_no_part_that_these_tests_omit():
+    assert {field.name for field in dataclasses.fields(TrainingResult)} == {
+        *("tasks", "coefficients", "is_scaled_down", "release_cost"),
+        *(
+            "step_scales",
+            "largest_step_sum",
+            "largest_noise_rms",
+        ),  # Constants, and two that stay at the site.
+    }
+
+
+def test_every_value_of_a_masked_round_has_its_stated_noise(rounds):
+    effects = measure_effects(rounds)
+    assert_stated_noise(effects)
+    assert {effect.field for effect in effects} == {
+        *EXACT_FIELDS,
+        *REPORT_FIELDS,
+        *COVERED_FIELDS,
+        VOTE_FIELD,
+    }
+
+
+def test_every_value_of_a_round_without_masks_has_its_stated_noise(rounds):
+    assert_stated_noise(measure_effects(list(map(neighbors.remove_masks, rounds))))
+
+
+def test_every_value_has_its_stated_noise_with_the_40m_encoder(rounds, tmp_path):
+    training_rounds = [item for item in rounds if item.assignment.code]
+    selected = [
+        training_rounds[0],
+        training_rounds[-1],
+        *(item for item in rounds if not item.assignment.code),
+    ]
+    assert_stated_noise(
+        measure_effects(neighbors.replace_encoder(tmp_path, selected, "40m"), ["other labels"])
+    )
+
+
+def test_under_a_privacy_budget_every_value_derives_from_the_rounds_release(rounds):
+    directive = rounds[0].assignment.directive
+    fields = directive.extra_fields | {"unscaled": {label_scale.FIELD_NAME: label_scale.TERM_COUNT}}
+    assignment = replace(
+        rounds[0].assignment, directive=replace(directive, extra_fields=fields, path_states={})
+    )
+    policy, releases = Policy(privacy_budget=PrivacyBudget(epsilon=8)), []
+    trainers = [
+        create_trainer(rounds[0].definition, site, policy=policy) for site in NEIGHBORS["other labels"][:2]
+    ]
+
+    def release_constants(_, sums, cost):
+        releases.append(sums)
+        return np.cos(np.arange(len(sums)))
+
+    for item in (dataclasses.replace(rounds[0], assignment=assignment), *rounds):
+        with mock.patch.object(PrivacyLedger, "release_sums", release_constants):
+            first, second = (trainer.run_round(item.model, item.assignment) for trainer in trainers)
+        assert np.array_equal(first.coefficients, second.coefficients)
+        for task, terms in first.tasks.items():
+            assert np.array_equal(flatten_statistics(terms), flatten_statistics(second.tasks[task]))
+    changes = [
+        np.linalg.norm(first - second) for first, second in zip(releases[::2], releases[1::2], strict=True)
+    ]
+    assert 0 < max(changes) <= 2
