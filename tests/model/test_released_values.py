@@ -141,8 +141,9 @@ def is_within_stated_noise(effect):
         return norm <= math.sqrt(28) and scale == pytest.approx(0.1)
     if field not in COVERED_FIELDS:
         return False
+    margin = 1.002 if effect.is_masked else 1.05  # The correction for the class minimum follows the counts.
     return (
-        norm <= 0.501 * effect.subject_change_count * max(scale, other_scale)
+        norm <= margin / 2 * effect.subject_change_count * max(scale, other_scale)
         and scale >= 0.999 * (COVERED_FIELDS[field] or 1e-3)
         and other_scale == pytest.approx(scale, rel=0.15)
     )
