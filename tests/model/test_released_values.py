@@ -222,3 +222,9 @@ def test_under_a_privacy_budget_every_value_derives_from_the_rounds_release(roun
         np.linalg.norm(first - second) for first, second in zip(releases[::2], releases[1::2], strict=True)
     ]
     assert 0 < max(changes) <= 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a report's terms exceed half of its noise")
+def test_the_noise_of_a_validation_report_is_twice_one_subjects_effect(rounds):
+    effects = measure_effects(rounds[2:3], ["one more validation subject"])
+    assert all(item.norm <= item.noise_scales[0] / 2 for item in effects if item.field in REPORT_FIELDS)
