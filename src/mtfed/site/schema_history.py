@@ -1,12 +1,13 @@
 """The latest schema and tasks, and the mapping with which the site's data has fitted each schema."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.rules.records import MappingRecord
+from mtfed.data.rules.version_mapping import PinnedLines, SchemaMapping, pin_site_lines
 from mtfed.protocol.base import Name, Struct
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import StorageError
@@ -31,6 +32,18 @@ class SchemaHistory(StateFile, frozen=True, kw_only=True):
     """Both are the federation's latest ones that the site has heard of."""
     accepted: tuple[AcceptedMapping, ...] = ()
     """One for each schema, newest first."""
+
+    def pin_lines(
+        self,
+        features: Sequence[FeatureSpec],
+        mapping: Sequence[MappingRecord],
+        exported: Sequence[MappingRecord] | None = None,
+    ) -> PinnedLines:
+        """Return what a version with `features` needs in place of `mapping`. `exported` is its own."""
+        accepted = [SchemaMapping(item.features, item.mapping) for item in self.accepted]
+        if exported is not None:
+            accepted.append(SchemaMapping(features, exported))
+        return pin_site_lines(features, SchemaMapping(self.features, mapping), accepted)
 
 
 def read_schema_history(state: SiteState) -> SchemaHistory | None:

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from mtfed.data.meds.directory import MAPPING_FILE
 from mtfed.data.rules.codes import CodeMatcher
-from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.records import MappingRecord
+from mtfed.data.rules.mapping import CodeMapping, apply_pinned_lines
+from mtfed.data.rules.records import DataRules, MappingRecord, SiteRules
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
@@ -65,6 +65,9 @@ class PinnedLines:
 
     def add_lines(self, lines: Sequence[MappingRecord]) -> None:
         self.lines += (replace(line, is_pinned=True) for line in lines)
+
+    def apply_lines(self, rules: DataRules) -> SiteRules:
+        return SiteRules.from_rules(replace(rules, mapping=apply_pinned_lines(rules.mapping, self.lines)))
 
 
 def pin_site_lines(

@@ -7,16 +7,12 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal, get_args
 
-import msgspec
-
 from mtfed.data.dataset import SiteDataset, load_site_dataset, load_unlabelled_dataset, read_site_rules
 from mtfed.data.labels.derived.records import find_definition_conflicts
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
-from mtfed.data.rules.mapping import apply_pinned_lines
-from mtfed.data.rules.records import RULES_FILE, MappingRecord, SiteRules
-from mtfed.data.rules.version_mapping import SchemaMapping, pin_site_lines
+from mtfed.data.rules.records import RULES_FILE, MappingRecord
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, Export, load_export
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import DataError, DataWarning, MtfedError
@@ -145,18 +141,14 @@ def resolve_served_model(state: SiteState, export: Export, *, checks_mapping: bo
     directory, features = resolve_directory(configuration.data_directory), export.definition.features
     rules, history = read_site_rules(directory, state.rules_path, UNRESTRICTED), _read_history(state)
     history = history or SchemaHistory(features=features, tasks=dict(export.manifest.settings.tasks))
-    accepted = [SchemaMapping(item.features, item.mapping) for item in history.accepted]
-    if export.site_mapping is not None:
-        accepted.append(SchemaMapping(features, export.site_mapping))
-    pinned = pin_site_lines(features, SchemaMapping(history.features, rules.mapping), accepted)
+    pinned = history.pin_lines(features, rules.mapping, export.site_mapping)
     if pinned.unchecked_codes and checks_mapping:
         check_mapping(state.directory)
         return resolve_served_model(state, export)
     tasks = configuration.policy.select_tasks(export.manifest.settings.tasks)
     wrong_labels = {name: text for name, text in read_activity(state).wrong_labels.items() if name in tasks}
-    rules = msgspec.structs.replace(rules, mapping=apply_pinned_lines(rules.mapping, pinned.lines))
     return ServedModel(
-        export=replace(export, rules=SiteRules.from_rules(rules)),
+        export=replace(export, rules=pinned.apply_lines(rules)),
         configuration=configuration,
         pinned_lines=tuple(pinned.lines),
         unchecked_codes=tuple(pinned.unchecked_codes),
