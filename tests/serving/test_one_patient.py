@@ -294,14 +294,16 @@ async def has_no_warnings(server):
 
 
 async def test_each_answer_is_of_one_export_while_others_are_copied_over_it(coordinator):
-    for tag in ("earlier", "clinical"):
-        await run_command("export", "--tag", tag, "--output-directory", tag)
-    shutil.copytree("clinical", "served")
+    async with run_site():
+        await train_until(20)  # The later version has linear paths.
+    for name, version in (("earlier", 4), ("later", 20)):
+        await run_command("export", "--version", version, "--output-directory", name)
+    shutil.copytree("later", "served")
     async with run_server(Path("serve.log"), "served") as server, server.apply_load([REQUEST]) as answers:
-        observer = Observer(answers, score_values("clinical", LACTATE | CREATININE))
-        for tag in ("earlier", "clinical") * 2:
-            async with observer.expect_change(score_values(tag, LACTATE | CREATININE)):
-                await asyncio.to_thread(shutil.copytree, tag, "served", dirs_exist_ok=True)
+        observer = Observer(answers, score_values("later", LACTATE | CREATININE))
+        for name in ("earlier", "later") * 2:
+            async with observer.expect_change(score_values(name, LACTATE | CREATININE)):
+                await asyncio.to_thread(shutil.copytree, name, "served", dirs_exist_ok=True)
 
 
 async def test_the_monitor_checks_the_approved_version_beside_a_newer_export(coordinator):
