@@ -77,9 +77,13 @@ def compute_outputs(
     features: RowFeatures,
     *,
     rows: NDArray[np.intp] | None = None,
+    blocks: Sequence[slice] | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Vector:
-    """Return logits or standardized values, `[row_count, output_count]`, for `rows` (default: all)."""
+    """Return logits or standardized values, `[row_count, output_count]`, for `rows` (default: all).
+
+    For `blocks`, see `map_batches`.
+    """
     if rows is None:
         rows = np.arange(len(features))
     counts, stop = list_output_counts(model.heads) or {}, 0
@@ -97,7 +101,7 @@ def compute_outputs(
         return values.numpy()
 
     outputs = np.empty((len(rows), len(heads)), dtype=np.float32)
-    for values in map_batches(score_batch, encoder, model, features, rows):
+    for values in map_batches(score_batch, encoder, model, features, rows, blocks):
         start, stop = stop, stop + len(values)
         outputs[start:stop] = values
         report_progress("Scoring rows", stop, len(rows))

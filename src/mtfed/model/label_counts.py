@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import SubjectIndex, hash_integers
-from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
@@ -114,7 +113,5 @@ def _score_separately(
     """A custom encoder may mix the rows of a batch, so it gets one at a time."""
     if task not in model.heads or not len(rows):
         return np.zeros(len(rows))
-    batches = [rows] if isinstance(encoder.module, BuiltinEncoder) else list(rows[:, None])
-    return np.concatenate(
-        [compute_outputs(encoder, model, [task], dataset.features, rows=batch)[:, 0] for batch in batches]
-    )
+    blocks = None if encoder.has_independent_rows else [slice(row, row + 1) for row in range(len(rows))]
+    return compute_outputs(encoder, model, [task], dataset.features, rows=rows, blocks=blocks)[:, 0]

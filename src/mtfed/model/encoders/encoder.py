@@ -1,9 +1,11 @@
 """The adapter between a PyTorch module and the flat encoder vector of a version."""
 
 import contextlib
+import functools
 import itertools
 import math
 import pkgutil
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from typing import cast
 
@@ -61,10 +63,11 @@ class Encoder:
         seed: int = 0,
         definition_version: int = DEFINITION_VERSION,
     ) -> None:
-        self.device, self.batch_size = _CPU, _BATCH_SIZE
+        self.device, self.batch_size, self.code_count = _CPU, _BATCH_SIZE, len(features)
         self.path_rows = CodeRows([FILTER_COUNT * value for value in mark_first_codes(features, PATH_LIMITS)])
         """The inputs of the linear paths that go with this encoder's schema."""
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
+        self._isolates_rows = False
         self.trained_tensors: list[TrainedTensor] = []
         """One for each tensor of the layout, within `bind_subspace`."""
         with seed_generators(seed, _CPU):
@@ -208,17 +211,47 @@ class Encoder:
         with self.module.register_forward_hook(report_batch):
             yield
 
+    @contextlib.contextmanager
+    def isolate_rows(self) -> Iterator[None]:
+        """In the block, `vmap` keeps a custom module from mixing rows in inference, if it supports that."""
+        self._isolates_rows = not isinstance(self.module, BuiltinEncoder) and self._supports_vmap
+        try:
+            yield
+        finally:
+            self._isolates_rows = False
+
+    @property
+    def has_independent_rows(self) -> bool:
+        """Whether, without autograd, a row's embedding cannot depend on the other rows of its batch."""
+        return self._isolates_rows or isinstance(self.module, BuiltinEncoder)
+
+    @functools.cached_property
+    def _supports_vmap(self) -> bool:
+        """It reads no data. An operation without a batching rule warns, and is as slow as a loop."""
+        rows = create_random_rows(self.code_count)[:_TEST_ROW_COUNT].to(self.device)
+        values = torch.zeros(self.layout.parameter_count, device=self.device)
+        try:
+            with self.bind_parameters(values), warnings.catch_warnings(action="error"):
+                self._run_module(rows, is_mapped=True)
+        except Exception:
+            return False
+        return True
+
     def embed(self, features: Batch | Tensor) -> Tensor:
         """Map a batch, or its dense form, to float32 `[row_count, embedding_size]`."""
         if isinstance(self.module, BuiltinEncoder):
             features = features if isinstance(features, Batch) else Batch.from_dense(features)
         elif isinstance(features, Batch):
             features = features.to_dense()
+        return self._run_module(features, is_mapped=self._isolates_rows and not torch.is_grad_enabled())
+
+    def _run_module(self, features: Batch | Tensor, *, is_mapped: bool) -> Tensor:
+        module = torch.vmap(lambda row: self.module(row[None])[0]) if is_mapped else self.module
         if self.uses_bfloat16:
             with cast_operands(self.device):
-                embeddings = cast(Tensor, self.module(features)).float()
+                embeddings = cast(Tensor, module(features)).float()
         else:
-            embeddings = self.module(features)
+            embeddings = module(features)
         self._restore_views()
         return embeddings
 

@@ -1,5 +1,6 @@
 """The encoder's gradient sum, to which one subject adds a bounded norm, whatever the model and the data."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -15,6 +16,8 @@ from mtfed.model.encoders.tail_layer import TAIL_RANK, compute_tail_values
 from mtfed.model.losses import TaskLoss
 
 _ENCODER_ERROR_LIMIT = 0.7
+_PART_SIZE = 2**16
+"""A float64 copy of this many values stays in the CPU's cache."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -53,8 +56,8 @@ class Block:
     subject_indexes: Tensor
 
 
-def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor:
-    """Return the block's gradient sum, to which a subject adds a norm of at most 1.
+def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block, total: Tensor | None = None) -> Tensor:
+    """Return the block's gradient sum, to which a subject adds a norm of at most 1. It is added to `total`.
 
     Of a built-in encoder, only the input layer and the tail train, since each further parameter would add
     noise. A custom encoder trains whole, and its `block` must have one subject.
@@ -78,8 +81,14 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
         min=_ENCODER_ERROR_LIMIT
     )
     if isinstance(module, BuiltinEncoder):
-        return _sum_input_gradients(module, block.features, _normalize(gradients[0]), norms)
-    return torch.sum(norms) * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+        sums = _sum_input_gradients(module, block.features, _normalize(gradients[0]), norms)
+        return sums if total is None else total.add_(sums)
+    total = torch.zeros(encoder.layout.parameter_count, dtype=torch.float64) if total is None else total
+    parts = [part for gradient in gradients for part in torch.split(gradient.flatten(), _PART_SIZE)]
+    norm = math.hypot(*(float(sanitize_values(part).norm()) for part in parts))
+    for sums, part in zip(total.split_with_sizes([len(part) for part in parts]), parts, strict=True):
+        sums.add_(sanitize_values(part), alpha=float(norms.sum()) / max(norm, 1e-12))
+    return total
 
 
 def _sum_input_gradients(module: BuiltinEncoder, batch: Batch, gradients: Tensor, norms: Tensor) -> Tensor:

@@ -50,6 +50,8 @@ class LocalRound:
     """A large site draws fewer rows, so as to finish at about this `time.monotonic`."""
     deadline: float = math.inf
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
+    assigned_seconds: float = math.inf
+    """The assignment's remaining time. Unlike `deadline`, it does not depend on the site's data."""
     report_progress: Callable[[], None] = lambda: None
     """It is called after every batch."""
     send_delta: Callable[[TrainingResult], None] | None = None

@@ -12,7 +12,6 @@ from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features.subject_index import merge_indexes
 from mtfed.learning.row_weights import limit_row_counts
-from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.evaluation import map_batches
 from mtfed.model.losses import create_task_loss
@@ -127,5 +126,5 @@ def split_subjects(rows: SubjectRows, size: int) -> Iterator[slice]:
 
 
 def _needs_isolation(context: RoundContext) -> bool:
-    """A custom encoder may mix the rows of a batch, so under a budget each batch has one subject."""
-    return context.has_budget and not isinstance(context.encoder.module, BuiltinEncoder)
+    """A custom encoder may mix the rows of a batch, so under a budget each batch then has one subject."""
+    return context.has_budget and not context.encoder.has_independent_rows

@@ -179,6 +179,7 @@ class SiteTrainer:
             noise_limit=delta_limit,
             target_time=start_time + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
+            assigned_seconds=assignment.seconds_remaining or math.inf,
             report_progress=report_progress,
             send_delta=send_delta
             and (lambda result: send_delta(clip_result(self._splitter.join_result(result)))),
