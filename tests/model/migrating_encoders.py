@@ -129,3 +129,15 @@ class FrozenInput(Plain):
         super().__init__(code_count, channel_count)
         self.input.requires_grad_(False)
         self.middle = nn.Linear(8, 8)
+
+
+class TwoLayers(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.middle = nn.Sequential(nn.Tanh(), nn.Linear(8, 8))
+
+
+class FrozenFirstLayer(TwoLayers):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.input.requires_grad_(False)

@@ -41,10 +41,10 @@ async def plan_model_change(
     removed = [feature.code for feature in definition.features if feature not in pairs]
     rescaled = [new.code for old, new in pairs.items() if (old.mean, old.std) != (new.mean, new.std)]
     changed_units = [new.code for old, new in pairs.items() if old.unit != new.unit]
-    get_meaning = operator.attrgetter("kind", "is_static", "minimum", "maximum")
+    get_meaning = operator.attrgetter("kind", "is_static", "is_dated", "minimum", "maximum")
     reinterpreted = [new.code for old, new in pairs.items() if get_meaning(old) != get_meaning(new)]
     changes = {"Added": added, "Removed": removed, "Rescaled": rescaled, "Changed the unit of": changed_units}
-    changes["Changed the kind, static or range of"] = reinterpreted
+    changes["Changed the kind, static, dated or range of"] = reinterpreted
     descriptions = [f"{verb} codes: {format_names(codes)}." for verb, codes in changes.items() if codes]
     if list(target_indexes.values()) != sorted(target_indexes.values()):
         descriptions.append("The order of the codes changes.")
@@ -75,6 +75,8 @@ def _list_warnings(planned: PlannedMigration, removed: list[str], rescaled: list
     if not planned.migration.head_runs:
         yield "the heads do not fit the new encoder, so every task starts untrained; earlier versions remain"
         return
+    if planned.changed_tasks:
+        yield f"predictions are not preserved: those of {format_names(planned.changed_tasks)} change"
     if planned.output_error:
         yield (
             f"predictions are not preserved: the encoder's outputs for random rows change by "

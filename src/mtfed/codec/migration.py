@@ -22,9 +22,11 @@ from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
-MIGRATION_PREAMBLE = b"MTFG\x03"
+MIGRATION_PREAMBLE = b"MTFG\x04"
+_VERSION_3_PREAMBLE = b"MTFG\x03"
+"""Its header has no `keeps_output_paths`."""
 _VERSION_2_PREAMBLE = b"MTFG\x02"
-"""Its header has no `code_runs`."""
+"""Nor has this one's `code_runs`."""
 _VERSION_1_PREAMBLE = b"MTFG\x01"
 """Nor has this one's `removed_outputs`."""
 
@@ -65,6 +67,8 @@ class Migration(Struct, frozen=True, kw_only=True):
     It is unset in format version 1, whose header must encode to its stored bytes."""
     code_runs: tuple[IndexRun, ...] | UnsetType = UNSET
     """The codes that keep their weights in the linear paths, by their indexes among the paths' codes."""
+    keeps_output_paths: Literal[True] | UnsetType = UNSET
+    """Without it, only the first output of a head keeps its linear path."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -76,7 +80,7 @@ def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> byt
 def parse_migration(step: Buffer) -> tuple[Migration, Reader]:
     """Return the header of `step` and a reader of its values, or raise `FormatError`."""
     reader = Reader(step, "migration")
-    reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_2_PREAMBLE, _VERSION_1_PREAMBLE)
+    reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_3_PREAMBLE, _VERSION_2_PREAMBLE, _VERSION_1_PREAMBLE)
     return reader.read_header(Migration), reader
 
 
@@ -113,15 +117,19 @@ def migrate_heads(migration: Migration, heads: Mapping[str, Vector]) -> dict[str
     return migrated_heads
 
 
-def migrate_paths(migration: Migration, paths: Mapping[str, Vector]) -> dict[str, Vector]:
-    """Return the predicting row of each path, for the new codes. The paths are removed with the heads."""
-    migrated_paths = {}
+def migrate_paths(
+    migration: Migration, paths: Mapping[str, Vector], heads: Mapping[str, Vector]
+) -> dict[str, Vector]:
+    """Return each output's predicting row, for the new codes. The paths are removed with the heads."""
+    migrated_paths, code_count = {}, count_path_codes(migration.specification.features)
     for task, source in paths.items() if migration.head_runs else ():
-        path = migrated_paths[task] = create_path(1, count_path_codes(migration.specification.features))
-        path[0, BIAS_INDEX:] = source[0, BIAS_INDEX:]
-        if migration.code_runs:
-            weights = (values[0, WEIGHT_INDEXES].reshape(-1, FILTER_COUNT) for values in (source, path))
-            _copy_entries((migration.code_runs, (IndexRun(0, 0, FILTER_COUNT),)), *weights)
+        output_count = len(np.atleast_2d(heads[task])) if migration.keeps_output_paths else 1
+        path = migrated_paths[task] = create_path(min(output_count, len(source)), code_count)
+        for source_row, row in zip(source, path, strict=False):
+            row[BIAS_INDEX:] = source_row[BIAS_INDEX:]
+            if migration.code_runs:
+                weights = (values[WEIGHT_INDEXES].reshape(-1, FILTER_COUNT) for values in (source_row, row))
+                _copy_entries((migration.code_runs, (IndexRun(0, 0, FILTER_COUNT),)), *weights)
     return migrated_paths
 
 

@@ -191,7 +191,7 @@ def _apply_migration(layout: Layout, parent: Model, step: Buffer) -> Model:
         training_heads=migrate_heads(migration, parent.training_heads),
         pending_change=_migrate_pending_change(migration, parent.pending_change),
         specification=migration.specification,
-        linear_paths=migrate_paths(migration, parent.linear_paths),
+        linear_paths=migrate_paths(migration, parent.linear_paths, parent.heads),
     )
 
 

@@ -1,6 +1,7 @@
 """Creating the migration from a running federation's model to that of an edited federation.toml."""
 
 import math
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
@@ -9,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from mtfed.codec import Model, Vector
+from mtfed.codec import Model, Vector, apply_step
 from mtfed.codec.migration import (
     IndexRun,
     Migration,
@@ -24,6 +25,7 @@ from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
 from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.evaluation import limit_threads
+from mtfed.model.migration.comparison import list_changed_tasks
 from mtfed.model.migration.tensor_mappings import (
     EMBEDDING,
     CodePairs,
@@ -53,6 +55,8 @@ class PlannedMigration:
 
     It is None if the old encoder is not installed.
     """
+    changed_tasks: list[str] | None
+    """Those of which the migration changes an output, for equal features. None likewise."""
 
 
 def plan_migration(
@@ -64,7 +68,7 @@ def plan_migration(
     encoder = load_encoder(target, device="cpu")
     codes = pair_input_rows(source, encoder, pair_codes(source.features, target.features))
     with limit_threads(target.layout), seed_generators(0, encoder.device):
-        sources, reference = _evaluate_source(source, model, codes)
+        sources, reference = _evaluate_source(source, model, codes, encoder.get_constants())
         if not target.constants:  # The factory must reproduce constants that the specification lacks.
             sources = {key: sources[key] for key in sources.keys() - encoder.get_constants().keys()}
         if target.is_pretrained and target.encoder != source.encoder:
@@ -94,7 +98,11 @@ def plan_migration(
             removed_outputs = tuple(
                 np.delete(means, expand_runs(axes, "source_start", means.shape)[0]).tolist()
             )
-    fills, values = _select_fills(target, initial_values, choices)
+    # A step copies only trainable tensors, so it carries the values of those that were frozen.
+    unfrozen_keys = runs.keys() - {tensor.name for tensor in source.layout.tensors}
+    unfrozen = {key: transfer.get_tensor(key).numpy() for key in unfrozen_keys}
+    runs = {key: runs[key] for key in runs if key not in unfrozen}
+    fills, values = _select_fills(target, initial_values, choices, unfrozen)
     migration = Migration(
         base_specification_version=specification_version,
         specification=target.get_specification(),
@@ -104,10 +112,16 @@ def plan_migration(
         head_runs=head_runs,
         removed_outputs=removed_outputs,
         code_runs=pair_path_codes(source.features, target.features, codes),
+        keeps_output_paths=True,
     )
+    step, changed_tasks = encode_migration(migration, values), None
+    if reference is not None:
+        with limit_threads(target.layout), seed_generators(0, encoder.device):
+            changed_tasks = list_changed_tasks(source, model, target, apply_step(source.layout, model, step))
     return PlannedMigration(
         migration=migration,
-        step=encode_migration(migration, values),
+        step=step,
+        changed_tasks=changed_tasks,
         output_error=0.0 if error is not None and error <= get_tolerance(encoder) else error,
     )
 
@@ -132,15 +146,16 @@ def _create_target(configuration: FederationConfiguration, source: Definition) -
 
 
 def _evaluate_source(
-    source: Definition, model: Model, codes: CodePairs
+    source: Definition, model: Model, codes: CodePairs, frozen_keys: Collection[str]
 ) -> tuple[dict[str, Tensor], ReferenceBatch | None]:
     """Return the old tensors, and their outputs if the old encoder is installed.
 
     The weights are perturbed, because the migration applies to a later version in which none may be zero.
+    Those of `frozen_keys` become constants of the new encoder, and keep their values.
     """
     values = model.encoder.copy()
     tensors = {key: torch.from_numpy(value) for key, value in iterate_tensors(source.layout, values)}
-    for tensor in tensors.values():
+    for tensor in (tensor for key, tensor in tensors.items() if key not in frozen_keys):
         std = max(_PERTURBATION_FRACTION * math.sqrt(tensor.square().mean()), _MINIMUM_PERTURBATION_STD)
         tensor.add_(torch.randn_like(tensor), alpha=std)
     tensors[EMBEDDING] = torch.empty(source.layout.head_size - 1)
@@ -158,7 +173,10 @@ def _evaluate_source(
 
 
 def _select_fills(
-    target: Definition, initial_values: Vector, choices: dict[str, TensorChoice]
+    target: Definition,
+    initial_values: Vector,
+    choices: dict[str, TensorChoice],
+    unfrozen: Mapping[str, Vector],
 ) -> tuple[dict[str, Literal["seed", "values"]], list[Vector]]:
     """Return `Migration.fills` and the values that the step must contain."""
     fills: dict[str, Literal["seed", "values"]] = {}
@@ -168,7 +186,10 @@ def _select_fills(
             choices[key].initial_scale,
             mark_unmapped_entries(tensor.shape, choices[key].runs),
         )
-        if scale and is_unmapped.any():
+        if key in unfrozen:
+            fills[key] = "values"
+            values.append(unfrozen[key].ravel())
+        elif scale and is_unmapped.any():
             is_seeded = scale == 1 and target.encoder in BUILTIN_ENCODERS and not target.has_initial_snapshot
             fills[key] = "seed" if is_seeded else "values"
             if not is_seeded:

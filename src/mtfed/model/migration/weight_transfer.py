@@ -88,6 +88,10 @@ class WeightTransfer:
             self._check_default_orders(reference)
         return self._measure_error(reference)
 
+    def get_tensor(self, key: str) -> Tensor:
+        """Return the values of a trainable tensor or a constant under the current `choices`."""
+        return self._targets[key]
+
     def check_code_change(self, reference: ReferenceBatch) -> None:
         """Raise `ConfigurationError` if a change of only the codes alters the outputs unexpectedly."""
         if (error := self._measure_error(reference)) <= get_tolerance(self._encoder):
