@@ -66,7 +66,7 @@ def measure_federation(directory: Path, seed: int, *, round_count: int) -> pl.Da
     )
     for _ in range(round_count):
         federation.run_round()
-        if federation.state.cycle.has_ended and not federation.state.cycle.is_provisional:
+        if federation.state.cycle.has_ended and not federation.state.cycle.next_reason:
             break
     shared = Export(cohort.definition, federation.manifest, federation.model)
     encoder, tasks, pairs = load_encoder(cohort.definition, device="cpu"), cohort.settings.tasks, {}

@@ -48,7 +48,7 @@ def record_run(
         for index in range(1, run.round_count + 1):
             plan, version = _commit_version(federation), federation.manifest.version
             directive, interval = get_directive(plan), 1 if index <= 40 else 5 if index <= 200 else 20
-            has_ended = directive.cycle.has_ended and not directive.cycle.is_provisional
+            has_ended = directive.cycle.has_ended and not directive.cycle.next_reason
             is_last = index == run.round_count or (run.stops_at_cycle_end and has_ended)
             if not is_last and (version < run.first_scored_version or index % interval):
                 continue

@@ -23,6 +23,5 @@ def convert_to_release_state(manifest, *, has_head_states=True, **cycle_fields):
     if has_head_states:
         state["tasks"] = {task: record["head"] for task, record in records}
         state["embedding_norm"] = document["embedding_norm"]
-    else:
-        del cycle["head_lags"]
+        cycle["head_lags"] = {}
     return replace(manifest, learning_state=state)

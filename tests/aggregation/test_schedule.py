@@ -19,7 +19,7 @@ from mtfed.model.training.validation import add_validation_terms
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.validation import ValidationReport
+from mtfed.protocol.validation import PairedGain, ValidationReport
 from mtfed.updates.assignments import create_assignment
 from tests.aggregation.directives import convert_to_release_state, replace_directive
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
@@ -226,9 +226,11 @@ def test_a_head_is_stale_after_an_outage_from_any_version_until_a_cycle_trains_i
             "stale",
             min(version, last_version - ROUND_COUNT),
         )
-        assert heads["common"].state == "converged"
+        # Its absent sites have 18% of the labels, and may miss one finishing round.
+        assert heads["common"].state == ("converged" if version == last_version - 1 else "stale")
+        assert heads["common"].is_converged and set(heads["common"].mismatches or ()) <= {"sites"}
         assert outage.finish_cycle() + outage.run_rounds(3) == [CycleReason.RETURN]
-        assert outage.manifest.heads["rare"].state == "converged"
+        assert {head.state for head in outage.manifest.heads.values()} == {"converged"}
 
 
 def test_a_head_that_returns_for_only_the_last_round_is_not_converged(converged_federation):
@@ -548,15 +550,24 @@ def test_an_outdated_head_at_its_quorum_starts_a_cycle_or_has_a_retry_version(se
     assert due_count
 
 
-def test_an_outdated_head_stays_stale_until_a_comparison_finds_it_as_good_as_its_challenger(monkeypatch):
+@pytest.mark.parametrize(
+    ("gain", "standard_error", "is_confirmed"), [(0, 0.005, True), (0, 1, False), (0.1, 0.06, False)]
+)
+def test_an_outdated_head_stays_stale_until_a_comparison_finds_it_as_good_as_its_challenger(
+    monkeypatch, gain, standard_error, is_confirmed
+):
+    paired_gain = PairedGain(value=gain, standard_error=standard_error)
+    monkeypatch.setattr("mtfed.learning.challenger.estimate_gain", lambda *_, **__: paired_gain)
     monkeypatch.setattr("mtfed.learning.challenger.prefers_challenger", lambda *_, **__: False)
     federation = ValidatingFederation()
+    federation.label_counts |= {site_id: {"rare": 40} for site_id in SITE_IDS[:3]}
     federation.run_rounds(2)
     federation.finish_cycle(site_ids=SITE_IDS[3:])
     while not read_state(federation.manifest).cycle.outcome:
         assert federation.manifest.heads["rare"].state == "stale"
         federation.run_rounds(1)
-    assert federation.run_rounds(5) == [] and federation.manifest.heads["rare"].is_converged
+    assert federation.run_rounds(5) == ([] if is_confirmed else [CycleReason.RETURN])
+    assert federation.manifest.heads["rare"].state == ("converged" if is_confirmed else "stale")
 
 
 @pytest.mark.parametrize("seed", range(4))

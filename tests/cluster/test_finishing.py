@@ -43,9 +43,13 @@ async def test_a_crash_of_3_of_7_sites_delays_only_the_finishing_of_their_head(s
     assert [read_state(during).is_finished(task) for task in TASKS] == [True, False]
 
     await cluster.start_sites(list("abc"))
+    while not read_state(ended := await fetch_latest_manifest(cluster)).cycle.has_ended:
+        await train_until(cluster, ended.version + 1)
+    assert all(map(read_state(ended).is_finished, TASKS)) and not ended.stale_tasks
+    assert ended.heads["length_of_stay"].mismatches == ("sites",)  # It was finished without the three sites.
+    await train_until(cluster, ended.version + 2)
     await train_until_converged(cluster)
     latest = await fetch_latest_manifest(cluster)
-    assert all(map(read_state(latest).is_finished, TASKS)) and not latest.stale_tasks
-    assert latest.heads["length_of_stay"].state == "converged"
+    assert [head.state for head in latest.heads.values()] == ["converged"] * 2
     assert (await audit_federation(cluster.admin)).violations == ()
     await assert_promises_hold(cluster)

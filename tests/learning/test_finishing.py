@@ -74,7 +74,11 @@ def test_a_head_is_finished_only_by_rounds_with_its_quorum(tmp_path, missed_roun
         assert federation.run_round(absent_sites={"site-00", "site-01", "site-02"}).heads["rare"].is_stale
         assert get_rare_head() == head
     finish_cycle(federation)
-    assert [head.state for head in federation.manifest.heads.values()] == ["converged", state]
+    days, rare = federation.manifest.heads.values()
+    assert days.is_converged and days.mismatches == (
+        "sites",
+    )  # It was finished without a third of its sites.
+    assert rare.state == state
     assert (get_rare_head() == head) == (state == "stale")
 
 

@@ -11,6 +11,7 @@ from mtfed.codec import hash_head, hash_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.learning.challenger import QUORUM_TIMEOUT_ROUND_COUNT
 from mtfed.learning.directive import get_state
+from mtfed.learning.fits import get_cycle_state
 from mtfed.learning.state import read_state
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
@@ -246,10 +247,10 @@ def test_a_cycle_that_completes_no_head_is_incomplete_until_the_stalled_site_ret
     for _ in range(delivered_round_count):
         federation.run_round()
     finish_cycle(federation, absent_sites={"site-1"})
-    assert federation.state.cycle.get_state(TASKS) == "incomplete"
+    assert get_cycle_state(federation.state, TASKS) == "incomplete"
     federation.run_round()
     finish_cycle(federation)
-    assert federation.state.cycle.get_state(TASKS) == "converged"
+    assert get_cycle_state(federation.state, TASKS) == "converged"
     assert compute_skill(federation, "value", HOLDOUT) > 0.7
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.fits import follows_encoder
 from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.state import read_state
@@ -210,7 +211,8 @@ def test_a_migration_keeps_the_rate_of_the_first_cycle_or_starts_a_challenger_la
     if version < 12:
         assert directive.state.incumbent is None and directive.rate == pytest.approx(rate, rel=0.01)
     else:
-        assert directive.cycle.is_restart and directive.state.incumbent.outdated_tasks == tuple(TASKS)
+        assert directive.cycle.is_restart and directive.state.incumbent.tasks.keys() == TASKS.keys()
+        assert not any(follows_encoder(directive.state.incumbent, task) for task in TASKS)
 
 
 @pytest.mark.parametrize("stale_round_count", [4, 20])

@@ -402,7 +402,10 @@ class FeatureJudge(Judge):
                 self.require(
                     known_predictions.setdefault(key, row["prediction"]) == row["prediction"]
                     and (row["is_stale"], row["lacks_evidence"])
-                    == (head["is_stale"] or head["is_outdated"], is_constant),
+                    == (
+                        head["is_stale"] or head["is_outdated"] or head.get("has_mismatch", False),
+                        is_constant,
+                    ),
                     "serving",
                     f"version {version} gave {row}, which its model or manifest contradicts",
                 )

@@ -41,6 +41,7 @@ def summarize_manifest(manifest: Event) -> Event:
                 "is_converged": bool(head.get("is_converged")),
                 "lacks_evidence": bool(head.get("lacks_evidence")),
                 "is_outdated": bool(head.get("is_outdated")),
+                "has_mismatch": bool(head.get("mismatches")),
                 "applied_sites": sorted(head.get("site_weights", ())),
                 "withheld_sites": sorted(head.get("withheld_sites", ())),
             }

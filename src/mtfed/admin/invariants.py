@@ -73,6 +73,8 @@ def check_manifest(
             yield f"the manifest's {name} is {getattr(manifest, name)}, expected {expected}"
     if set(record.stale_tasks) != set(manifest.stale_tasks):
         yield f"the manifest's stale heads are not {list(record.stale_tasks)}"
+    if (record.mismatched_tasks or ()) != manifest.mismatched_tasks:
+        yield f"the manifest's mismatched heads are not {list(record.mismatched_tasks or ())}"
     if parent is not None:
         if record.epoch < parent.epoch:
             yield f"epoch {record.epoch} follows epoch {parent.epoch}"

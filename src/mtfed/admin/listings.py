@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from mtfed.admin.archive import Archive
 from mtfed.learning.state import read_state
@@ -16,6 +16,8 @@ from mtfed.protocol.validation import BestVersion, ValidationSummary
 
 
 class ListedVersion(VersionRecord, frozen=True, kw_only=True):
+    """Its `stale_tasks` has the record's `marked_tasks`."""
+
     committed_at: float | None
     """Unix time. Version 0 has none."""
     tags: list[str]
@@ -39,7 +41,7 @@ async def list_versions(
         }
         return [
             ListedVersion(
-                **asdict(record),
+                **asdict(replace(record, stale_tasks=record.marked_tasks)),
                 committed_at=commit_times[record.round_number] or None,
                 tags=[tag for tag, version in tags.items() if version == record.version],
                 best_tasks=[task for task, best in best_versions.items() if best.version == record.version],

@@ -17,6 +17,7 @@ from mtfed.aggregation.label_votes import count_label_votes
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.codec import Model, Vector, apply_step, hash_model
 from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.fits import list_mismatches
 from mtfed.learning.learner import Learner, SealedRound, Step
 from mtfed.learning.lifecycle import DEFAULT_LEARNER
 from mtfed.learning.state import LearnerState, format_state
@@ -127,7 +128,7 @@ def aggregate_round(
         updates=updates,
         answers=tuple(answers) or UNSET,
         is_forgetting=step.is_forgetting or UNSET,
-        heads={task: _create_head_record(sealed, release, step, model, task) for task in task_sites},
+        heads={task: _create_head_record(sealed, release, step, model, state, task) for task in task_sites},
         learning_state=_complete_state(sealed, release, model, state),
     )
     manifest = record_evaluation(manifest, parent_manifest, plan, sums)
@@ -163,20 +164,24 @@ def _check_stale_tasks(sealed: SealedRound, step: Step, state: LearnerState) -> 
     planned = get_state(sealed.plan)
     for task in {*planned.tasks, *state.tasks, *step.changed_heads}.difference(sealed.sums.tasks):
         records = (planned.get_record(task), planned.get_served_record(task))  # A discard keeps the second.
-        is_removed = step.is_forgetting and task not in state.tasks
+        is_removable = step.is_forgetting or task not in sealed.plan.settings.tasks
+        is_removed = is_removable and task not in state.tasks
         is_kept = task not in step.changed_heads and (is_removed or state.get_record(task) in records)
         assert is_kept, f"round {sealed.plan.round_number} has changed task {task} below its quorum"
 
 
 def _create_head_record(
-    sealed: SealedRound, release: Release, step: Step, model: Model, task: str
+    sealed: SealedRound, release: Release, step: Step, model: Model, state: LearnerState, task: str
 ) -> HeadRecord:
     plan, site_ids, has_sum = sealed.plan, sealed.task_sites[task], task in sealed.sums.tasks
     has_ended = get_directive(plan).cycle.has_ended
+    mismatches = list_mismatches(state.served, sealed, task) if task in model.heads else ()
+    is_outdated = "encoder" in mismatches and (state.incumbent is not None or not state.is_training)
     record = HeadRecord(
         quorum=plan.quorums.heads[task],
-        is_stale=not has_sum or (has_ended and task in step.outdated_tasks),
-        is_outdated=task in step.outdated_tasks or UNSET,
+        is_stale=not has_sum or (has_ended and is_outdated),
+        is_outdated=is_outdated or UNSET,
+        mismatches=mismatches or UNSET,
         changed_version=_get_changed_version(sealed, model, task),
     )
     if record.is_stale:

@@ -15,6 +15,7 @@ from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import LearnerState
 from mtfed.learning.sums import RoundSums
 from mtfed.protocol.label_checks import LabelCheck, LabelReference
+from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.tasks import split_tasks
@@ -105,7 +106,9 @@ class LabelVoting:
         }
         if tasks:
             cycle = replace(
-                cycle, is_provisional=True, changed_tasks=tuple(sorted(tasks.union(cycle.changed_tasks)))
+                cycle,
+                next_reason=CycleReason.WITHHOLDING,
+                changed_tasks=tuple(sorted(tasks.union(cycle.changed_tasks))),
             )
         return replace(state, cycle=cycle, withholding_counts=dict(sorted(self._withholding_counts.items())))
 

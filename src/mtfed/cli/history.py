@@ -41,8 +41,8 @@ async def export_version(
             )
     destinations = " and ".join(str(path) for path in (output_directory, snapshot_path) if path is not None)
     print_line(f"Wrote version {record.version} (model hash {record.model_hash}) to {destinations}.")
-    if record.stale_tasks:
-        print_warning(f"these heads are stale in version {record.version}: {', '.join(record.stale_tasks)}")
+    if record.marked_tasks:
+        print_warning(f"these heads are stale in version {record.version}: {', '.join(record.marked_tasks)}")
 
 
 @make_synchronous

@@ -28,8 +28,9 @@ _CYCLE_REASONS = {
     CycleReason.SETTINGS: "the training settings were changed",
     CycleReason.NEW_TASK: "a task began to train",
     CycleReason.GROWTH: "a task's labels grew",
-    CycleReason.RETURN: "a task's sites returned",
-    CycleReason.SHIFT: "sites revised their labels or features",
+    CycleReason.RETURN: "a task's sites returned or joined",
+    CycleReason.SHIFT: "the labels, their definition or the features changed",
+    CycleReason.WITHHOLDING: "a site withholds labels that the last cycle trained on",
 }
 _CHALLENGER_STATES = {
     "training": "It trains a challenger. Until that is promoted, every version predicts as before.",

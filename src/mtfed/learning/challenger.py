@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mtfed.codec import hash_head
 from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.fits import is_finished_on_encoder, list_mismatches
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
 from mtfed.learning.training_phase import create_frozen_directive
@@ -30,6 +31,8 @@ _OUTLIER_ERROR_COUNT = 3
 _CONFIRMING_ERROR_COUNT = 2
 _NEW_HEAD_GAIN = 0.2
 """The gain of a task for which only the challenger has a head."""
+_REPAIR_GAIN = 0.05
+"""Added for each task whose head has fewer mismatches in the challenger."""
 TOLERATED_LOSS = 0.02
 _LOSS_FACTOR = 5
 """A task's loss beyond `TOLERATED_LOSS` counts this many times, so that no task pays for the others."""
@@ -42,7 +45,7 @@ def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
         tasks=state.tasks,
         affinity=state.affinity,
         embedding_norm=state.embedding_norm,
-        outdated_tasks=state.cycle.outdated_tasks if state.cycle else (),
+        encoder_version=state.encoder_version,
     )
     if cycle.is_restart:
         state = replace(state, tasks={}, affinity={}, embedding_norm=UNSET, expected_rms=UNSET)
@@ -59,15 +62,15 @@ def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
 
 def restore_incumbent(state: LearnerState) -> LearnerState:
     """Return `state` without its challenger, if it has one."""
-    if (incumbent := state.incumbent) is None or state.cycle is None:
+    if (incumbent := state.incumbent) is None:
         return state
     return replace(
         state,
-        cycle=replace(state.cycle, outdated_tasks=incumbent.outdated_tasks),
         incumbent=None,
         tasks=incumbent.tasks,
         affinity=incumbent.affinity,
         embedding_norm=incumbent.embedding_norm,
+        encoder_version=incumbent.encoder_version,
         expected_rms=UNSET,
     )
 
@@ -80,10 +83,14 @@ def needs_initial_encoder(definition: Definition, plan: RoundPlan) -> bool:
 
 
 def prefers_challenger(
-    gains: Mapping[str, PairedGain], *, changed_tasks: tuple[str, ...], new_task_count: int
+    gains: Mapping[str, PairedGain],
+    *,
+    changed_tasks: tuple[str, ...],
+    new_task_count: int,
+    repaired_task_count: int = 0,
 ) -> bool:
     """Return whether the posterior means of the tasks' gains add up to at least 0."""
-    scores = [_NEW_HEAD_GAIN] * new_task_count
+    scores = [_NEW_HEAD_GAIN] * new_task_count + [_REPAIR_GAIN] * repaired_task_count
     for task, gain in gains.items():
         prior_mean, deviation = _GAIN_PRIORS[task in changed_tasks]
         offset, error_variance = gain.value - prior_mean, gain.standard_error * gain.standard_error
@@ -148,47 +155,71 @@ class ComparisonPhase:
             return Step(), replace(state, cycle=cycle)
         if not is_forgetting and (absent_tasks or not is_complete):
             missing_tasks = absent_tasks | changed_tasks.difference(challenger.heads)
-            is_provisional = cycle.reason not in _TASK_REASONS or not missing_tasks.issuperset(
+            is_repeated = cycle.reason not in _TASK_REASONS or not missing_tasks.issuperset(
                 cycle.changed_tasks
             )
             state = replace(state, incomplete_count=state.incomplete_count + 1)
-            return _discard_challenger(state, replace(cycle, is_provisional=is_provisional), "incomplete")
+            cycle = replace(cycle, next_reason=cycle.reason if is_repeated else None)
+            return _discard_challenger(state, sealed, cycle, "incomplete")
         state = replace(state, incomplete_count=0)
         if not is_forgetting and not prefers_challenger(
             cycle.gains,
             changed_tasks=cycle.changed_tasks,
             new_task_count=len(changed_tasks.difference(incumbent.heads)),
-        ):
-            return _discard_challenger(state, cycle, "discarded")
-        step = Step(
-            data=encode_challenger_step(
-                ChallengerStep(action="promote", removed_tasks=tuple(sorted(absent_tasks)))
+            repaired_task_count=sum(
+                set(list_mismatches(state, sealed, task)) < set(list_mismatches(state.served, sealed, task))
+                for task in changed_tasks.intersection(incumbent.heads)
             ),
+        ):
+            return _discard_challenger(state, sealed, cycle, "discarded")
+        data, state = promote_challenger(state, sealed, absent_tasks=absent_tasks)
+        step = Step(
+            data=data,
             changed_heads=dict.fromkeys(changed_tasks.intersection(challenger.heads) - absent_tasks, ()),
             is_forgetting=is_forgetting,
         )
         return step, replace(
             state,
             cycle=replace(cycle, outcome="promoted"),
-            incumbent=None,
-            tasks={task: record for task, record in state.tasks.items() if task not in absent_tasks},
             forgotten_count=cycle.forgetting_count,
             first_influence_version=cycle.base_version if is_forgetting else state.first_influence_version,
         )
 
 
-def _discard_challenger(state: LearnerState, cycle: Cycle, outcome: Outcome) -> tuple[Step, LearnerState]:
-    step = Step(data=encode_challenger_step(ChallengerStep(action="discard")))
-    assert state.incumbent is not None
-    # A head that is as good as one trained on all labels is no reason for another cycle.
-    confirmed_tasks = {
-        task
+def promote_challenger(
+    state: LearnerState, sealed: SealedRound, *, absent_tasks: Collection[str] = ()
+) -> tuple[bytes, LearnerState]:
+    """Return the step and the state of a promotion. It removes the heads of `absent_tasks`.
+
+    A task that is no longer in the settings has no quorum, so it also loses a head that the challenger has
+    trained.
+    """
+    removed_tasks = {*absent_tasks}
+    removed_tasks |= _list_differing_tasks(
+        sealed, sealed.parent.heads.keys() - sealed.plan.settings.tasks.keys()
+    )
+    data = encode_challenger_step(
+        ChallengerStep(action="promote", removed_tasks=tuple(sorted(removed_tasks)))
+    )
+    tasks = {task: record for task, record in state.tasks.items() if task not in removed_tasks}
+    return data, replace(state, incumbent=None, tasks=tasks)
+
+
+def _discard_challenger(
+    state: LearnerState, sealed: SealedRound, cycle: Cycle, outcome: Outcome
+) -> tuple[Step, LearnerState]:
+    """A head that is measurably as good as a finished challenger's counts as finished on its encoder."""
+    served = restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome)))
+    confirmed_fits = {
+        task: replace(fit, encoder_version=served.encoder_version, site_fractions=other.site_fractions)
         for task, gain in cycle.gains.items()
-        if task not in cycle.outdated_tasks and gain.value < _CONFIRMING_ERROR_COUNT * gain.standard_error
+        if task in sealed.sums.tasks
+        and gain.value + _CONFIRMING_ERROR_COUNT * gain.standard_error < TOLERATED_LOSS
+        if is_finished_on_encoder(state, task) and not is_finished_on_encoder(served, task)
+        if (fit := served.get_record(task).fit) and (other := state.get_record(task).fit)
     }
-    outdated_tasks = tuple(task for task in state.incumbent.outdated_tasks if task not in confirmed_tasks)
-    incumbent = replace(state.incumbent, outdated_tasks=outdated_tasks)
-    return step, restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome), incumbent=incumbent))
+    step = Step(data=encode_challenger_step(ChallengerStep(action="discard")))
+    return step, served.replace_fits(confirmed_fits)
 
 
 def add_comparison_fields(
@@ -214,11 +245,15 @@ def add_comparison_bounds(plan: RoundPlan, directive: TrainingDirective) -> Trai
 
 def list_replaced_tasks(sealed: SealedRound) -> set[str]:
     """Return the tasks whose head a promotion in the round would change, add or remove."""
+    return _list_differing_tasks(sealed, sealed.plan.settings.tasks)
+
+
+def _list_differing_tasks(sealed: SealedRound, tasks: Collection[str]) -> set[str]:
     layout, challenger, incumbent = sealed.definition.layout, sealed.parent, sealed.incumbent
     assert incumbent is not None
     return {
         task
-        for task in sealed.plan.settings.tasks
+        for task in tasks
         if hash_head(layout, challenger, task) != hash_head(layout, incumbent, task)
         or (task in challenger.heads) != (task in incumbent.heads)
     }

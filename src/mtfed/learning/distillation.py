@@ -6,6 +6,7 @@ therefore takes most of a target from the served model's prediction, which is pu
 
 import math
 
+from mtfed.learning.fits import is_finished_on_encoder, list_redefined_tasks
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import Cycle, LearnerState
 from mtfed.protocol.learning import CycleReason
@@ -23,7 +24,7 @@ def compute_label_weights(state: LearnerState, cycle: Cycle, context: PlanningCo
     previous = state.cycle
     if previous is None or cycle.reason is CycleReason.SETTINGS:
         return {}
-    unfitted_tasks = {*(state.incumbent or previous).outdated_tasks, *previous.revised_tasks}
+    unfitted_tasks = {*previous.revised_tasks, *list_redefined_tasks(state.served, context.settings.tasks)}
     is_abandoned = state.incumbent is not None or previous.outcome == "incomplete"
     known_counts: dict[str, float] = {**previous.label_counts}
     if not is_abandoned:  # The sites that have started the cycle by their return were registered before.
@@ -31,7 +32,8 @@ def compute_label_weights(state: LearnerState, cycle: Cycle, context: PlanningCo
     weights = {}
     for task, count in cycle.label_counts.items():
         head = context.base.heads.get(task)
-        if head and head.changed_version and not head.lacks_evidence and task not in unfitted_tasks:
+        is_fitted = task not in unfitted_tasks and is_finished_on_encoder(state.served, task)
+        if head and head.changed_version and not head.lacks_evidence and is_fitted:
             minimum = previous.label_weights.get(task, 1) if is_abandoned else MINIMUM_LABEL_WEIGHT
             weights[task] = max(math.sqrt(abs(1 - known_counts.get(task, 0) / count)), minimum)
     return {task: weight for task, weight in weights.items() if weight < 1}

@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
 from mtfed.learning.challenger import (
     TOLERATED_LOSS,
     add_comparison_bounds,
@@ -18,6 +17,7 @@ from mtfed.learning.challenger import (
     estimate_gains,
     list_replaced_tasks,
     prefers_challenger,
+    promote_challenger,
 )
 from mtfed.learning.directive import Directive
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
@@ -73,11 +73,10 @@ class EarlyPromotion:
         step, state = self._training.apply_sums(state, sealed)
         if not is_clearly_ahead(gains) or not list_replaced_tasks(sealed).issubset(step.changed_heads):
             return step, state
+        promotion, state = promote_challenger(state, sealed)
         assert state.cycle is not None
-        promotion = encode_challenger_step(ChallengerStep(action="promote"))
         return dataclasses.replace(step, data=promotion + step.data), replace(
             state,
             cycle=replace(state.cycle, gains=gains, outcome="promoted"),
-            incumbent=None,
             incomplete_count=0,
         )

@@ -4,7 +4,6 @@ A task needs `stacking.ROUND_COUNT` rounds with its quorum. Only the last of the
 """
 
 import math
-from collections.abc import Collection
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,11 +13,11 @@ from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
 from mtfed.codec.outputs import join_heads, join_paths, split_model
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive
+from mtfed.learning.fits import complete_fit, record_finishing_round
 from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.linear_algebra import sum_rows
 from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, RESIDUAL_ROW, create_fold_models
-from mtfed.learning.schedule import list_lagging_tasks
 from mtfed.learning.stacking import (
     FIELDS,
     ROUND_COUNT,
@@ -26,7 +25,7 @@ from mtfed.learning.stacking import (
     compute_output_deviation,
     start_finishing,
 )
-from mtfed.learning.state import LearnerState
+from mtfed.learning.state import HeadFit, LearnerState
 from mtfed.learning.training_phase import create_frozen_directive, list_site_outputs
 from mtfed.learning.weights import normalize_weights
 from mtfed.protocol.code_selection import count_path_codes
@@ -73,19 +72,11 @@ class FinishingPhase:
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         directive = get_directive(sealed.plan)
-        cycle = directive.cycle
-        site_ids = set(cycle.unfitted_sites if cycle.finishing_round_count else sealed.plan.members)
-        cycle = replace(
-            cycle,
-            finishing_round_count=cycle.finishing_round_count + 1,
-            unfitted_sites=tuple(sorted(site_ids.difference(*sealed.task_sites.values()))),
-        )
-        parent = split_model(sealed.parent)
-        states = {
-            output: _advance_output(sealed, output, cycle.unfitted_sites)
-            for output in sealed.sums.records
-            if _has_sums(directive, output) and output in parent.heads
-        }
+        cycle = replace(directive.cycle, finishing_round_count=directive.cycle.finishing_round_count + 1)
+        parent, states, fits = split_model(sealed.parent), {}, {}
+        for output in sealed.sums.records:
+            if _has_sums(directive, output) and output in parent.heads:
+                states[output], fits[get_task_name(output)] = _advance_output(sealed, output)
         heads, paths = {}, {}
         for output, finishing in states.items():
             if finishing.is_complete:
@@ -93,14 +84,12 @@ class FinishingPhase:
                     parent, output, finishing, count_path_codes(sealed.definition.features)
                 )
         heads, paths = join_heads(heads), join_paths(paths)
-        state = state.replace_task_fields("finishing", states)
-        unfinished_tasks = {task for task in sealed.plan.settings.tasks if not state.is_finished(task)}
-        cycle = replace(cycle, outdated_tasks=tuple(sorted(unfinished_tasks | list_lagging_tasks(cycle))))
+        state = state.replace_task_fields("finishing", states).replace_fits(fits)
         step = amend_step(sealed.definition.layout, UNCHANGED_STEP, heads=heads, linear_paths=paths)
         return Step(data=step, changed_heads=dict.fromkeys(heads, ())), replace(state, cycle=cycle)
 
 
-def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection[str]) -> FinishingState:
+def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, HeadFit]:
     """An absent site can have most of the positives. So a round counts less the more subjects it lacks."""
     plan, directive, task = sealed.plan, get_directive(sealed.plan), get_task_name(output)
     shares, site_ids = normalize_weights(sealed.member_counts[task]), sealed.task_sites[task]
@@ -109,6 +98,7 @@ def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection
     exact_count = sum(
         sealed.member_counts[task][site_id] for site_id in site_ids if not noisy_counts[site_id]
     )
+    weight = (delivered_share * delivered_share) * (delivered_share * delivered_share)
     state = advance_finishing(
         _get_finishing(plan, output),
         sealed.sums.records[output],
@@ -119,18 +109,21 @@ def _advance_output(sealed: SealedRound, output: str, unfitted_sites: Collection
         code_count=count_path_codes(sealed.definition.features),
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
         subject_counts=(exact_count, sum(noisy_counts.values())),
-        weight=(delivered_share * delivered_share) * (delivered_share * delivered_share),
+        weight=weight,
     )
+    fit = directive.state.get_record(task).fit
+    assert fit is not None, f"task {task} has had no training round"
+    fit = record_finishing_round(fit, site_ids, gain=weight / state.weight_sum)
     if state.round_count == ROUND_COUNT:
-        return replace(state, means=(), is_complete=True)
+        return replace(state, means=(), is_complete=True), complete_fit(fit, directive.state)
     # The head's own bias is better only if its last steps had subjects that these rounds lack.
-    count = sum(count for site, count in sealed.member_counts[task].items() if site not in unfitted_sites)
+    count = sum(count for site, count in sealed.member_counts[task].items() if site in fit.site_fractions)
     fitted_count = directive.cycle.fitted_counts[task]
     if (attendance := directive.state.get_task(output).attendance) and attendance.absence_error:
         fitted_count = attendance.delivered_fraction * sum(sealed.member_counts[task].values())
     absence = max(1 - count / max(fitted_count, 1), 0) / HALF_GAIN_ABSENT_FRACTION
     odds = (absence * absence) * (absence * absence)
-    return replace(state, kept_error_fraction=odds / (1 + odds))
+    return replace(state, kept_error_fraction=odds / (1 + odds)), fit
 
 
 def _has_sums(directive: Directive, output: str) -> bool:

@@ -111,8 +111,6 @@ class Step:
     optimizer_state: Buffer | None = None
     changed_heads: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
     """The tasks whose head `data` changes, each with its `HeadRecord.lending_tasks`."""
-    outdated_tasks: Collection[str] = ()
-    """See `HeadRecord.is_outdated`."""
     validations: Mapping[str, ValidationSummary] = field(default_factory=dict)
     """The metrics of the parent version."""
     is_forgetting: bool = False

@@ -19,13 +19,25 @@ from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.distillation import compute_label_weights
 from mtfed.learning.early_promotion import EarlyPromotion
 from mtfed.learning.finishing_phase import FinishingPhase
+from mtfed.learning.fits import (
+    MAXIMUM_UNFITTED_SHARE,
+    add_unlisted_sites,
+    compute_unfitted_shares,
+    count_site_subjects,
+)
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.optimizer import create_optimizer
 from mtfed.learning.schedule import FINE_TUNING_PEAK_RATE, RESTART_PEAK_RATE, compute_annealed_peak
 from mtfed.learning.served_metrics import collect_validations, expire_validations, select_validation_scope
 from mtfed.learning.state import Cycle, LearnerState
 from mtfed.learning.training_phase import OptimizerFactory, TrainingPhase
-from mtfed.learning.triggers import count_trainable_labels, create_cycle, find_reason, has_outdated_settings
+from mtfed.learning.triggers import (
+    count_trainable_labels,
+    create_cycle,
+    find_reason,
+    has_outdated_settings,
+    remove_successful_attempts,
+)
 from mtfed.learning.validation_phase import ValidationPhase
 from mtfed.learning.weights import estimate_event_counts
 from mtfed.protocol.learning import CycleReason, TrainingDirective
@@ -43,7 +55,7 @@ class CycleLearner:
     """In the order of a cycle. The last one never completes."""
 
     def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive:
-        state = _select_cycle(state, context)
+        state = _select_cycle(add_unlisted_sites(state, context.capped_counts), context)
         cycle = state.cycle
         assert cycle is not None
         for phase in self.phases[self.phases.index(self._get_phase(cycle.phase)) :]:
@@ -72,8 +84,6 @@ class CycleLearner:
         state = replace(_record_round(state, sealed), validations=state.validations | validations)
         if sealed.incumbent and not state.incumbent:
             state = expire_validations(state)
-        if sealed.incumbent or state.incumbent:
-            step = dataclasses.replace(step, outdated_tasks=_list_outdated_tasks(state, sealed))
         summaries = {task: item.summary for task, item in validations.items()}
         return dataclasses.replace(step, validations=summaries), state
 
@@ -110,6 +120,7 @@ def _select_cycle(state: LearnerState, context: PlanningContext) -> LearnerState
         is_trained = state.cycle.phase not in (StartPhase.name, TrainingPhase.name)
         is_outdated = is_trained and has_outdated_settings(state.cycle, context)
         cycle = replace(state.cycle, label_counts=label_counts, has_outdated_settings=is_outdated)
+        cycle = remove_successful_attempts(cycle, context.base)
         state = replace(state, cycle=cycle)
     return replace(state, affinity=plan_affinity(state.affinity, context.base, context.settings.tasks))
 
@@ -133,10 +144,10 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
         is_late = rate < full_rate / 2
         if previous.outcome is None and not (is_late and base.is_migration):
             peak_rate = max(rate, min(RESTART_PEAK_RATE, full_rate))
-            cycle = replace(cycle, peak_rate=peak_rate, is_provisional=previous.is_provisional or is_late)
+            next_reason = cycle.reason if is_late else previous.next_reason
+            cycle = replace(cycle, peak_rate=peak_rate, next_reason=next_reason)
             return replace(state, cycle=cycle)
         # The served heads stay as they are, without their finishing rounds. A higher rate would overfit them.
-        state = replace(state, cycle=replace(previous, outdated_tasks=tuple(tasks)))
         cycle = replace(cycle, changed_tasks=tuple(tasks))
     # A head without its quorum stays useful only under the encoder that it was trained with, or near that.
     if state.incomplete_count > _RESTART_RETRY_COUNT or any(
@@ -148,13 +159,6 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
     return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
 
 
-def _list_outdated_tasks(state: LearnerState, sealed: SealedRound) -> set[str]:
-    """Return those of the served model, after a round that started, trained or ended a challenger."""
-    assert state.cycle is not None
-    tasks = {task for task, head in sealed.base.heads.items() if head.changed_version}
-    return tasks.intersection((state.incumbent or state.cycle).outdated_tasks)
-
-
 def _record_round(state: LearnerState, sealed: SealedRound) -> LearnerState:
     """Record what the sites of a round of any phase have delivered."""
     assert state.cycle is not None
@@ -162,8 +166,17 @@ def _record_round(state: LearnerState, sealed: SealedRound) -> LearnerState:
     delivered_counts = {
         task: sum(sealed.member_counts[task][site_id] for site_id in task_sites[task]) for task in sums
     }
+    unfitted_shares = {
+        task: {site_id: shares[site_id] for site_id in task_sites[task] if site_id in shares}
+        for task in sums
+        for shares in [
+            compute_unfitted_shares(state.get_served_record(task).fit, count_site_subjects(sealed, task))
+        ]
+        if math.fsum(shares.values()) > MAXIMUM_UNFITTED_SHARE
+    }
     cycle = replace(
         state.cycle,
+        unfitted_shares=unfitted_shares,
         registered_counts={task: sum(sealed.delivered_counts[task].values()) for task in sums},
         delivered_counts=delivered_counts,
         revised_tasks=tuple(

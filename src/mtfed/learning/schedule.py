@@ -52,8 +52,6 @@ _HASHED_GAIN_RANGE = (0.6, 1.8)
 _FULL_INPUT_ROUND_COUNT = 5
 _MAXIMUM_INPUT_RATE = 0.5
 """See `compute_input_gain`."""
-_MAXIMUM_HEAD_LAG = 0.1
-"""A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 
 
 def record_training_round(
@@ -77,14 +75,9 @@ def record_training_round(
         + get_directive(plan).rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
         for task in plan.settings.tasks
     }
-    head_lags, fitted_counts = dict(cycle.head_lags), dict(cycle.fitted_counts)
-    for task, settings in plan.settings.tasks.items():
-        if (count := delivered_counts.get(task)) is None:
-            head_lags[task] = head_lags.get(task, 0) + get_directive(plan).rate
-            continue
-        head_rate = compute_head_rate(settings, get_directive(plan).rate)
-        if task in head_lags:
-            head_lags[task] *= 1 - head_rate
+    fitted_counts = dict(cycle.fitted_counts)
+    for task, count in delivered_counts.items():
+        head_rate = compute_head_rate(plan.settings.tasks[task], get_directive(plan).rate)
         fitted_count = fitted_counts.get(task, count)
         fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
     # A replica's restart can make a running site look offline, so one that has delivered does not count.
@@ -97,13 +90,7 @@ def record_training_round(
         rate_sum=rate_sum,
         trained_counts=trained_counts,
         fitted_counts=fitted_counts,
-        head_lags=head_lags,
     )
-
-
-def list_lagging_tasks(cycle: Cycle) -> set[str]:
-    """Return the tasks whose head has returned too late to follow the encoder's earlier steps."""
-    return {task for task, lag in cycle.head_lags.items() if lag > _MAXIMUM_HEAD_LAG * cycle.peak_rate}
 
 
 def is_training_complete(cycle: Cycle, base_version: int, event_count: float) -> bool:

@@ -1,14 +1,14 @@
 """The learner's state, which each manifest passes to the next plan. It is not part of the model hash."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Final, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from mtfed.learning.legacy import convert_unversioned_state
+from mtfed.learning.legacy import convert_state
 from mtfed.protocol.base import (
     Count,
     Finite,
@@ -35,7 +35,7 @@ from mtfed.protocol.outputs import (
 )
 from mtfed.protocol.validation import BestVersion, PairedGain, ValidationSummary
 
-STATE_VERSION: Final = 1
+STATE_VERSION: Final = 2
 _MAXIMUM_WITHHELD_FRACTION = 0.2
 """No single round has this fraction of a cycle's `rate_sum`. The first one often trains only the heads."""
 
@@ -72,9 +72,9 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """Whether that is the last phase, in which the model no longer changes."""
     is_restart: bool = False
     """Whether the cycle trains a challenger from the initial weights."""
-    is_provisional: bool = False
-    """Whether a challenger follows it at once: if it extends a first cycle whose rate had already fallen, or
-    if it is `incomplete` although other tasks needed it."""
+    next_reason: CycleReason | None = None
+    """That of the challenger that follows it at once: if it extends a first cycle whose rate had already
+    fallen, is `incomplete` although other tasks needed it, or has trained on labels that are withheld."""
     retraining_count: Count = 0
     forgetting_count: Count = 0
     """The numbers of `admin retrain` and `admin revoke --forget` commands before the cycle started."""
@@ -96,6 +96,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     delivered_counts: dict[Name, Count] = {}
     """The same under `count_limits`."""
     revised_tasks: tuple[Name, ...] = ()
+    unfitted_shares: dict[Name, dict[Name, Fraction]] = {}
+    """By site with an update, the share of the subjects that a head with a `sites` mismatch lacks."""
 
     # The training rounds:
     trained_counts: dict[Name, NonNegative] = {}
@@ -105,8 +107,6 @@ class Cycle(Struct, frozen=True, kw_only=True):
     rate_sum: NonNegative = 0.0
     withheld_rate_sum: NonNegative = 0.0
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
-    head_lags: dict[Name, NonNegative] = {}
-    """For each head that has missed rounds: the sum of their rates, less what later steps made up for."""
     offline_sites: tuple[Name, ...] = ()
     """The members that were down and sent no update in any one of them."""
     slow_sites: tuple[Name, ...] = ()
@@ -114,10 +114,6 @@ class Cycle(Struct, frozen=True, kw_only=True):
 
     # The finishing rounds:
     finishing_round_count: Count = 0
-    unfitted_sites: tuple[Name, ...] = ()
-    """The members that have missed all of them."""
-    outdated_tasks: tuple[Name, ...] = ()
-    """See `HeadRecord.is_outdated`."""
 
     # The comparison:
     gains: dict[Name, PairedGain] = {}
@@ -142,13 +138,22 @@ class Cycle(Struct, frozen=True, kw_only=True):
         is_trained = self.has_ended or self.phase != "training"
         return is_trained and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
 
-    def get_state(self, tasks: Collection[str]) -> Literal["training", "converged", "incomplete"]:
-        """Return `CycleStatus.state` in a federation with `tasks`."""
-        if self.is_encoder_incomplete:
-            return "incomplete"
-        if not self.has_ended or self.is_provisional:
-            return "training"
-        return "incomplete" if set(tasks).issubset(self.outdated_tasks) else "converged"
+
+class HeadFit(Struct, frozen=True, kw_only=True):
+    """What a head was fitted to. `mtfed.learning.fits` writes it, and derives the head's marks from it."""
+
+    cycle_version: Count
+    """The `Cycle.base_version` of its last training round."""
+    definition: str | None = None
+    """The `TaskSettings.definition` in its first round of that cycle."""
+    rate_sum: NonNegative = 0.0
+    """The part of that cycle's `rate_sum` that it has followed. The remainder is its lag."""
+    encoder_version: Count | None = None
+    """That of the encoder on which it was finished without a lag, if it was."""
+    site_fractions: dict[Name, Fraction] = {}
+    """For each site, the fraction of the finishing rounds' weight that its rounds have."""
+    has_unlisted_sites: bool = False
+    """Whether an earlier release wrote it, which listed only absent sites. The next plan lists the others."""
 
 
 class TaskRecord(Struct, frozen=True, kw_only=True):
@@ -162,13 +167,15 @@ class TaskRecord(Struct, frozen=True, kw_only=True):
     path: PathState | UnsetType = UNSET
     finishing: FinishingState | UnsetType = UNSET
     """Both may be those of an earlier cycle."""
+    fit: HeadFit | None = None
+    """One for all outputs."""
 
     def get_output(self, output: str) -> "TaskRecord":
         is_whole = output == get_task_name(output) or not self.outputs
         return self if is_whole else self.outputs[get_output_index(output)]
 
 
-def _join_records(records: Sequence[TaskRecord]) -> TaskRecord:
+def _join_records(records: Sequence[TaskRecord], fit: HeadFit | None) -> TaskRecord:
     first, *others = records
     if not others:
         return first
@@ -176,6 +183,7 @@ def _join_records(records: Sequence[TaskRecord]) -> TaskRecord:
     return replace(
         first,
         outputs=tuple(records),
+        fit=fit,
         head=replace(first.head, steps=(), output_variance=variance),
         squared_error=math.fsum(record.squared_error or 0 for record in records) / len(records) or UNSET,
     )
@@ -187,7 +195,7 @@ class Incumbent(Struct, frozen=True, kw_only=True):
     tasks: dict[Name, TaskRecord]
     affinity: dict[Name, dict[Name, Finite]]
     embedding_norm: Positive | UnsetType = UNSET
-    outdated_tasks: tuple[Name, ...]
+    encoder_version: Count = 0
 
 
 class TaskValidation(Struct, frozen=True, kw_only=True):
@@ -203,14 +211,16 @@ class TaskValidation(Struct, frozen=True, kw_only=True):
 
 
 class LearnerState(Struct, frozen=True, kw_only=True):
-    """`tasks`, `affinity` and `embedding_norm` describe the challenger, if there is one."""
+    """The fields that `Incumbent` also has describe the challenger, if there is one."""
 
-    format_version: Literal[1] = STATE_VERSION
+    format_version: Literal[2] = STATE_VERSION
     cycle: Cycle | None = None
     tasks: dict[Name, TaskRecord] = {}
     affinity: dict[Name, dict[Name, Finite]] = {}
     embedding_norm: Positive | UnsetType = UNSET
     """The mean over all sites' rows."""
+    encoder_version: Count = 0
+    """The version of the last training round of the encoder."""
     incumbent: Incumbent | None = None
     validations: dict[Name, TaskValidation] = {}
     missed_round_counts: dict[Name, PositiveCount] = {}
@@ -240,6 +250,15 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     """After a masked round, whether each task that had an update is in `Answer.robust_tasks`."""
 
     @property
+    def served(self) -> "LearnerState | Incumbent":
+        return self.incumbent or self
+
+    @property
+    def is_training(self) -> bool:
+        """Whether the model of `tasks` is in its cycle's training or finishing rounds."""
+        return self.cycle is not None and self.cycle.phase in ("training", "finishing")
+
+    @property
     def squared_errors(self) -> dict[str, float]:
         """By task, and by output."""
         records = dict(self.tasks)
@@ -252,7 +271,7 @@ class LearnerState(Struct, frozen=True, kw_only=True):
         return self.tasks.get(get_task_name(name), TaskRecord()).get_output(name)
 
     def get_served_record(self, name: str) -> TaskRecord:
-        return (self.incumbent or self).tasks.get(get_task_name(name), TaskRecord()).get_output(name)
+        return self.served.tasks.get(get_task_name(name), TaskRecord()).get_output(name)
 
     def has_head(self, task: str) -> bool:
         """Return whether the task has met its quorum in a training round of the model that is trained."""
@@ -279,17 +298,21 @@ class LearnerState(Struct, frozen=True, kw_only=True):
         records = {
             output: replace(self.get_record(output), **{name: value}) for output, value in values.items()
         }
-        joined = {task: _join_records(parts) for task, parts in group_outputs(records).items()}
+        joined = {
+            task: _join_records(parts, self.get_record(task).fit)
+            for task, parts in group_outputs(records).items()
+        }
         return replace(self, tasks=self.tasks | joined)
+
+    def replace_fits(self, fits: Mapping[str, HeadFit]) -> "LearnerState":
+        records = {task: replace(self.get_record(task), fit=fit) for task, fit in fits.items()}
+        return replace(self, tasks=self.tasks | records)
 
 
 def read_state(manifest: Manifest) -> LearnerState:
     """Return the state in a manifest of any release, or raise `FormatError`."""
-    document = manifest.learning_state
     try:
-        return msgspec.convert(
-            document if "format_version" in document else convert_unversioned_state(manifest), LearnerState
-        )
+        return msgspec.convert(convert_state(manifest), LearnerState)
     except msgspec.ValidationError as error:
         raise FormatError(f"invalid learning_state in version {manifest.version}: {error}") from error
 

@@ -8,12 +8,13 @@ from dataclasses import dataclass
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.codec import amend_step, derive_sign_seed, encode_step
-from mtfed.codec.outputs import join_heads
+from mtfed.codec import amend_step, derive_sign_seed, encode_step, split_head
+from mtfed.codec.outputs import join_heads, split_model
 from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.fits import record_training_steps
 from mtfed.learning.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head
 from mtfed.learning.optimizer import Transform, compute_encoder_step
@@ -30,7 +31,6 @@ from mtfed.learning.schedule import (
     record_training_round,
 )
 from mtfed.learning.state import LearnerState
-from mtfed.learning.sums import RoundSums
 from mtfed.learning.weights import (
     MAXIMUM_LABEL_COUNT,
     compute_exponent_factor,
@@ -134,14 +134,14 @@ class TrainingPhase:
             optimizer_state=optimizer_state,
             changed_heads={get_task_name(output): head.lending_tasks for output, head in fresh_heads.items()},
         )
-        return step, replace(
+        state = replace(
             state,
             cycle=record_training_round(
                 plan,
                 sealed.task_sites,
                 sealed.member_counts,
                 step_fractions,
-                is_encoder_withheld=_is_encoder_untrained(plan, sums),
+                is_encoder_withheld=_is_encoder_untrained(sealed),
             ),
             confirmed_counts=confirmed_counts,
             affinity=update_affinity(
@@ -149,6 +149,7 @@ class TrainingPhase:
             ),
             embedding_norm=measure_embedding_norm(plan, sums.records) or UNSET,
         )
+        return step, record_training_steps(state, sealed, rate=get_directive(plan).rate)
 
     def _encode_step(self, sealed: SealedRound, heads: Mapping[str, FreshHead]) -> tuple[bytes, bytes]:
         """Return the step and the next optimizer state."""
@@ -222,9 +223,17 @@ def _record_label_scale(sealed: SealedRound, task: str, head: FreshHead) -> Fres
     return dataclasses.replace(head, state=label_scale.record_label_scale(head.state, sums, noise_scale))
 
 
-def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
-    """Return whether a masked round had local steps, but its sum was withheld or no site could add to it."""
-    return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
+def _is_encoder_untrained(sealed: SealedRound) -> bool:
+    """Return whether a masked round had local steps, but its sum was withheld or no site could add to it.
+
+    A site with a privacy budget has no gradient until a head has weights, so those rounds do not count.
+    """
+    plan = sealed.plan
+    if plan.masking is None or not plan.settings.training.step_count or sealed.sums.mean_delta.any():
+        return False
+    has_budget = any(member.noise_scope == "budget" for member in plan.members.values())
+    heads = split_model(sealed.parent).heads.values()
+    return not (has_budget and sealed.sums.tasks) or any(split_head(head).weights.any() for head in heads)
 
 
 def _confirm_subject_counts(sealed: SealedRound) -> dict[str, int]:

@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.learning.finishing_phase import FinishingPhase
+from mtfed.learning.fits import MAXIMUM_UNFITTED_SHARE
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import Attempt, CappedCount, Cycle, LearnerState
 from mtfed.protocol.learning import CycleReason
@@ -16,8 +17,6 @@ _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
 """The encoder lacks labels if a task has this multiple of the mean count that the cycle trained on."""
-_UNFITTED_SHARE = 0.05
-"""A bias lacks labels if sites with this share of them have missed the finishing rounds."""
 _HEAD_RETURN_FACTOR = 1.25
 """Or the head, at this multiple of the count that it was fitted to. Absences of a tenth stay below it."""
 _OUTAGE_BACKOFFS = (0, 0, 0, 36, 144, 576, 2304)
@@ -41,14 +40,14 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return None
     if cycle.has_ended and has_outdated_settings(cycle, context):
         return CycleReason.SETTINGS
-    if cycle.is_provisional and cycle.has_ended:
-        return cycle.reason
+    if cycle.next_reason and cycle.has_ended:
+        return cycle.next_reason
     due_tasks = _list_lacking_tasks(cycle, context) - _list_deferred_tasks(cycle, context)
     if _list_new_tasks(state, context) or any(not base.heads[task].changed_version for task in due_tasks):
         return CycleReason.NEW_TASK
     if _list_grown_tasks(cycle, context):
         return CycleReason.GROWTH
-    if cycle.revised_tasks:
+    if cycle.revised_tasks or any("definition" in (base.heads[task].mismatches or ()) for task in due_tasks):
         return CycleReason.SHIFT
     return CycleReason.RETURN if due_tasks or _can_restart_again(cycle, context) else None
 
@@ -78,9 +77,19 @@ def create_cycle(state: LearnerState, context: PlanningContext, reason: CycleRea
     for task in _list_new_tasks(state, context) - lacking_tasks:
         attempts[task] = Attempt(count=1, label_count=cycle.label_counts[task])
     changed_tasks = {*previous.revised_tasks, *_list_grown_tasks(previous, context), *lacking_tasks}
-    if previous.is_provisional or state.incumbent:
+    if previous.next_reason or state.incumbent:
         changed_tasks.update(previous.changed_tasks)
     return replace(cycle, attempts=attempts, changed_tasks=tuple(sorted(changed_tasks)))
+
+
+def remove_successful_attempts(cycle: Cycle, base: Manifest) -> Cycle:
+    """Return `cycle` without the attempts that have succeeded, so that a later cause has no backoff."""
+    attempts = {
+        task: attempt
+        for task, attempt in cycle.attempts.items()
+        if not cycle.has_ended or _has_failed(cycle, base, task) or base.heads[task].state == "stale"
+    }
+    return replace(cycle, attempts=attempts)
 
 
 def has_outdated_settings(cycle: Cycle, context: PlanningContext) -> bool:
@@ -114,7 +123,8 @@ def get_retry_version(cycle: Cycle, base: Manifest, task: str) -> int | None:
     count = cycle.delivered_counts[task] * math.fsum(
         head.site_weights.get(site_id, 0) for site_id in site_ids
     )
-    able = replace(cycle, unfitted_sites=tuple(site_ids.intersection(cycle.unfitted_sites)))
+    shares = {site: share for site, share in cycle.unfitted_shares.get(task, {}).items() if site in site_ids}
+    able = replace(cycle, unfitted_shares={task: shares})
     can_succeed = len(site_ids) >= head.quorum and _exceeds_trained_count(able, base, task, count)
     backoffs = _OUTAGE_BACKOFFS if can_succeed and not cycle.is_encoder_incomplete else _SLOW_SITE_BACKOFFS
     version = cycle.base_version + backoffs[: cycle.attempts[task].count][-1]
@@ -161,11 +171,12 @@ def _lacks_labels(cycle: Cycle, base: Manifest, task: str) -> bool:
 
 
 def _exceeds_trained_count(cycle: Cycle, base: Manifest, task: str, count: float) -> bool:
+    head = base.heads.get(task)
     return (
-        task in cycle.outdated_tasks
-        or not (task in base.heads and base.heads[task].changed_version)
+        not (head and head.changed_version)
+        or bool(head.is_outdated or "definition" in (head.mismatches or ()))
         or cycle.is_encoder_incomplete
-        or sum(base.heads[task].site_weights.get(site, 0) for site in cycle.unfitted_sites) > _UNFITTED_SHARE
+        or math.fsum(cycle.unfitted_shares.get(task, {}).values()) > MAXIMUM_UNFITTED_SHARE
         or count > _RETURN_FACTOR * cycle.trained_counts.get(task, 0)
         or count > _HEAD_RETURN_FACTOR * cycle.fitted_counts.get(task, count)
     )

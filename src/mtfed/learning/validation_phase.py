@@ -18,5 +18,4 @@ class ValidationPhase:
         return directive
 
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
-        assert state.cycle is not None
-        return Step(outdated_tasks=sealed.parent.heads.keys() & state.cycle.outdated_tasks), state
+        return Step(), state

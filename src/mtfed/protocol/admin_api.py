@@ -170,7 +170,7 @@ class TaskStatus(Struct, frozen=True, kw_only=True):
     missing_sites: tuple[MissingSite, ...] = ()
     """Set if the head is stale, or fewer than `quorum` sites can take part. The most recent loss is first."""
     advice: str | None = None
-    """Set if the head cannot meet its quorum until an operator acts."""
+    """Why the head is not usable, and what an operator can do about it."""
 
 
 class CycleStatus(Struct, frozen=True, kw_only=True):

@@ -11,7 +11,7 @@ from mtfed.protocol.errors import ErrorCode
 RELEASE = importlib.metadata.version("mtfed")
 _major, _minor, _patch = map(int, re.findall("[0-9]+", RELEASE)[:3])
 RELEASE_NUMBERS = (_major, _minor, _patch)
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 """Any change to a message raises it. A site or a peer with another version is refused."""
 OLDEST_ADMIN_VERSION = 1
 """The administration API also serves scripts, so it accepts every version whose requests are still valid."""

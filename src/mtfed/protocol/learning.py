@@ -204,6 +204,8 @@ class CycleReason(enum.StrEnum):
     """A task's or the encoder's sites are back, after they missed the end or much of the last cycle."""
     SHIFT = "shift"
     """The labels or the features of subjects that the last cycle trained on were revised."""
+    WITHHOLDING = "withholding"
+    """The last cycle trained on labels that their site has withheld since."""
     FORGET = "forget"
     SETTINGS = "settings"
     """The settings of training, aggregation or the codec have changed since the last training round."""

@@ -12,11 +12,14 @@ from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationSummary
 
-MANIFEST_VERSION: Final = 2
+MANIFEST_VERSION: Final = 3
 SNAPSHOT_INTERVAL = 16
 """Replicas have a snapshot of every version that is a multiple of this."""
 CHECKPOINT_INTERVAL = 256
 """The snapshots of the multiples of this are never deleted, which bounds the steps of a rebuild."""
+
+Mismatch = Literal["encoder", "definition", "sites"]
+"""What a served head was not fitted to: the served encoder, the task's definition, or the task's sites."""
 
 
 class IncludedUpdate(Struct, frozen=True, kw_only=True):
@@ -50,11 +53,13 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Whether a cycle has ended without fitting the head to its encoder. The head then stays stale in
     validation rounds, and the first one that has its quorum starts a cycle. While that trains a challenger,
     the head has updates and so is not `is_stale`, but its `state` stays stale."""
+    mismatches: tuple[Mismatch, ...] | UnsetType = UNSET
+    """From `mtfed.learning.fits.list_mismatches`. An outdated head has `encoder`."""
 
     @property
     def state(self) -> str:
         """A head is `untrained` in version 0, and in a migration that resets it."""
-        if self.is_stale or self.is_outdated:
+        if self.is_stale or self.is_outdated or self.mismatches:
             return "stale"
         if not self.changed_version:
             return "untrained"
@@ -83,8 +88,9 @@ class UpdateTree(Struct, frozen=True, kw_only=True):
 class Manifest(Struct, frozen=True, kw_only=True):
     """The contents of one version. Version 0 has no parent, step or updates. A migration has no updates."""
 
-    format_version: Literal[1, 2] = MANIFEST_VERSION
-    """Version 2 adds evaluations, forgetting, the header and the versioned `learning_state`."""
+    format_version: Literal[1, 2, 3] = MANIFEST_VERSION
+    """Version 2 adds evaluations, forgetting, the header and the versioned `learning_state`.
+    Version 3 adds `HeadRecord.mismatches`."""
     epoch: PositiveCount
     version: Count
     round_number: Count
@@ -143,6 +149,15 @@ class Manifest(Struct, frozen=True, kw_only=True):
     def stale_tasks(self) -> tuple[str, ...]:
         return tuple(sorted(task for task, head in self.heads.items() if head.is_stale))
 
+    @property
+    def marked_tasks(self) -> tuple[str, ...]:
+        """The tasks whose `HeadRecord.state` is stale. Users see these as the stale heads."""
+        return tuple(sorted(task for task, head in self.heads.items() if head.state == "stale"))
+
+    @property
+    def mismatched_tasks(self) -> tuple[str, ...]:
+        return tuple(sorted(task for task, head in self.heads.items() if head.mismatches))
+
     def list_applied_tasks(self, site_id: str) -> tuple[str, ...]:
         """Return the tasks whose head contains the site's update."""
         return tuple(task for task, head in self.heads.items() if site_id in head.site_weights)
@@ -180,6 +195,13 @@ class VersionRecord(Struct, frozen=True, kw_only=True):
     """After a validation round, the round that made the model. All versions of a model share one snapshot."""
     header_hash: Digest | UnsetType = UNSET
     """The hash of the manifest's header. The versions of release 0.4.3 and earlier have none."""
+    mismatched_tasks: tuple[Name, ...] | UnsetType = UNSET
+    """The tasks that have `HeadRecord.mismatches`. `stale_tasks` has those with `HeadRecord.is_stale`."""
+
+    @property
+    def marked_tasks(self) -> tuple[str, ...]:
+        """See `Manifest.marked_tasks`."""
+        return tuple(sorted({*self.stale_tasks, *(self.mismatched_tasks or ())}))
 
     @property
     def site_manifest_hash(self) -> Digest:

@@ -23,7 +23,7 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 10
+PLAN_VERSION: Final = 11
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -59,7 +59,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[10] = PLAN_VERSION
+    format_version: Literal[11] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     epoch: PositiveCount
     round_number: PositiveCount

@@ -25,6 +25,7 @@ SIGNED_VERSION_FIELDS = (
     "stale_tasks",
     "model_round_number",
     "header_hash",
+    "mismatched_tasks",
 )
 """An addition to this list raises `PROTOCOL_VERSION`."""
 

@@ -23,7 +23,7 @@ STYLE_SHEET = (resources.files(__package__) / "card.css").read_text(encoding="ut
 _SUMMARY_METRICS = (("auroc", "r2"), ("auprc", "mean_absolute_error"), ("prevalence", "mean_error"))
 _WIDEST_USEFUL_INTERVAL = 0.4
 _HEAD_WARNINGS = {
-    "stale": "its head missed its quorum in this version, and is older than the encoder",
+    "stale": "its head missed its quorum, or was fitted to another encoder, definition or set of sites",
     "no_evidence": "its head predicts the mean for every patient",
     "untrained": "its head has never been trained, so it predicts nothing",
 }

@@ -344,6 +344,7 @@ def create_version_record(
         step_hash=manifest.step_hash,
         step_size=step_size,
         stale_tasks=manifest.stale_tasks,
+        mismatched_tasks=manifest.mismatched_tasks or UNSET,
     )
     if parent is not None and parent.model_hash == record.model_hash:
         record = replace(record, model_round_number=get_snapshot_key(parent).round_number)

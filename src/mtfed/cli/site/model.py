@@ -81,7 +81,7 @@ def export_version(
 
 
 def warn_of_heads(export: "Export") -> None:
-    if stale_tasks := export.manifest.stale_tasks:
+    if stale_tasks := export.manifest.marked_tasks:
         print_warning(f"these heads are stale in version {export.manifest.version}: {', '.join(stale_tasks)}")
     if export.no_evidence_tasks:
         print_warning(f"these heads lack evidence: {', '.join(export.no_evidence_tasks)}")

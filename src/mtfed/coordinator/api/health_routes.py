@@ -57,7 +57,7 @@ def create_health_routes(
                 version=record.latest.version,
                 round=record.round_number,
                 receipts=len(view.receipts),
-                stale_heads=len(record.latest.stale_tasks),
+                stale_heads=len(record.latest.marked_tasks),
             )
         body = generate_latest(metrics.registry)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

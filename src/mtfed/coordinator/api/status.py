@@ -32,6 +32,7 @@ from mtfed.coordinator.rounds import transitions
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_state
+from mtfed.learning.fits import get_cycle_state
 from mtfed.learning.state import LearnerState, read_state
 from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus, SiteStatus
 from mtfed.protocol.cluster import ReplicaAddress
@@ -103,6 +104,7 @@ class StatusReporter:
                 sites,
                 view.sites,
                 cycle=state.cycle,
+                fit=state.get_served_record(task).fit,
                 quorum=quorum,
                 changed_at=commit_times.get(task),
                 now=time.time(),
@@ -233,7 +235,7 @@ def _describe_cycle(state: LearnerState, settings: SettingsRecord) -> CycleStatu
     if (cycle := state.cycle) is None:
         return None
     return CycleStatus(
-        state=cycle.get_state(settings.settings.tasks),
+        state=get_cycle_state(state, settings.settings.tasks),
         reason=cycle.reason,
         base_version=cycle.base_version,
         has_pending_request=cycle.retraining_count != (settings.retraining_count or 0),

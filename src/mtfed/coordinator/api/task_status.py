@@ -4,7 +4,8 @@ from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import list_recoveries
-from mtfed.learning.state import Cycle
+from mtfed.learning.fits import compute_unfitted_shares
+from mtfed.learning.state import Cycle, HeadFit
 from mtfed.learning.triggers import get_retry_version
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
@@ -48,8 +49,9 @@ def describe_task(
     changed_at: float | None,
     now: float,
     unchecked_sites: Sequence[str] = (),
+    fit: HeadFit | None = None,
 ) -> TaskStatus:
-    """`manifest` and `cycle` are the latest version's, `quorum` the next round's, and `now` a Unix time."""
+    """`manifest`, `cycle` and `fit` are the latest version's, `quorum` the next round's."""
     head = manifest.heads.get(task) or HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
     members = [site for site in sites if task in site.label_counts]
     # A site whose outcome is unknown may be reconnecting.
@@ -95,8 +97,10 @@ def describe_task(
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
     elif task in manifest.heads:
-        advice = _describe_deferral(manifest, cycle, task) or (
-            _NO_EVIDENCE_ADVICE if head.lacks_evidence else None
+        advice = (
+            _describe_deferral(manifest, cycle, task)
+            or _describe_mismatch(task, head, fit, members)
+            or (_NO_EVIDENCE_ADVICE if head.lacks_evidence else None)
         )
     return TaskStatus(
         state=head.state,
@@ -129,6 +133,21 @@ def _describe_deferral(manifest: Manifest, cycle: Cycle | None, task: str) -> st
     return (
         f"{_DEFERRAL}{names and f': {names}'}. Raise `round_seconds`, or repair those sites and run "
         f"`mtfed admin retrain`. Otherwise the next attempt follows version {version}."
+    )
+
+
+def _describe_mismatch(
+    task: str, head: HeadRecord, fit: HeadFit | None, members: Sequence[SiteStatus]
+) -> str | None:
+    if "definition" in (head.mismatches or ()):
+        return "It was fitted to an earlier definition of the task. The next completed cycle replaces it."
+    shares = compute_unfitted_shares(fit, {site.site_id: site.label_counts[task] for site in members})
+    if "sites" not in (head.mismatches or ()) or not shares:
+        return None
+    return (
+        f"It is not calibrated for the patients of {format_names(sorted(shares))}. "
+        "Once those sites take part, a cycle replaces it. "
+        "If they stay absent, run `mtfed admin exclude-absent`."
     )
 
 

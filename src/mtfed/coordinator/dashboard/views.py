@@ -8,6 +8,7 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from mtfed.coordinator.dashboard.tables import Page, TableQuery, UpdateRow, select_update_page
+from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
@@ -69,6 +70,10 @@ class VersionView(Struct, frozen=True, kw_only=True):
     committed_at: float | None
     heads: dict[str, HeadView]
     updates: Page[UpdateRow]
+    has_challenger: bool
+    """Whether its updates are in a challenger, and so not in its predictions."""
+    keeps_forgotten_influence: bool
+    """Whether its predictions have the influence of a site that its challenger is to forget."""
 
 
 class RoundView(Struct, frozen=True, kw_only=True):
@@ -102,11 +107,12 @@ class HistoryViews:
 
     async def describe_version(self, version: int, query: TableQuery) -> VersionView:
         manifest = decode(await self._read_manifest(await self._get_version(version)), Manifest)
-        heads = manifest.heads.items()
+        heads, state = manifest.heads.items(), read_state(manifest)
         return VersionView(
             manifest=replace(
                 manifest,
                 updates=(),
+                learning_state={},
                 heads={task: replace(head, site_weights={}, withheld_sites=()) for task, head in heads},
             ),
             committed_at=await self._source.get_commit_time(version),
@@ -119,6 +125,9 @@ class HistoryViews:
                 for task, head in heads
             },
             updates=select_update_page(manifest, query),
+            has_challenger=state.incumbent is not None,
+            keeps_forgotten_influence=state.cycle is not None
+            and state.cycle.forgetting_count != state.forgotten_count,
         )
 
     async def list_curve_points(self, last_version: int, version_count: int) -> list[CurvePoint]:
@@ -141,7 +150,7 @@ class HistoryViews:
             version=scored.version,
             committed_at=await self._source.get_commit_time(scored.version),
             tasks=validation.tasks,
-            stale_tasks=scored.stale_tasks,
+            stale_tasks=scored.marked_tasks,
         )
 
     async def _describe_round(self, result: RoundResult) -> RoundView:
@@ -151,7 +160,7 @@ class HistoryViews:
             round_number=result.round_number,
             version=record.version if record else None,
             update_count=result.update_count,
-            stale_tasks=record.stale_tasks if record else (),
+            stale_tasks=record.marked_tasks if record else (),
             refusal_message=refusal.message if refusal else None,
             finished_at=result.finished_at,
             seal_to_finish_seconds=result.seal_to_finish_seconds,

@@ -103,7 +103,7 @@ def open_round(
     cycle = get_directive(plan).cycle
     is_committed = previous.latest.round_number == previous.round_number
     is_unchanged = is_committed and changed_revision <= previous.planned_revision
-    is_quiet = is_unchanged and cycle.has_ended and not cycle.is_provisional
+    is_quiet = is_unchanged and cycle.has_ended and not cycle.next_reason
     quiet_round_count = previous.quiet_round_count + 1 if is_quiet else 0
     can_idle = settings.settings.pace == "continuous" and settings.settings.last_version is None
     if can_idle and quiet_round_count > _QUIET_ROUND_COUNT and not previous.is_idle:

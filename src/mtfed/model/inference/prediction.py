@@ -293,6 +293,8 @@ class Predictor:
                     f"the head of task {name} is stale: it last changed at version {head.changed_version}, "
                     f"and the encoder is at version {self.version}"
                 )
+                if head.mismatches:
+                    message += f". It was not fitted to the current {' and '.join(head.mismatches)}"
                 warnings.warn(message, StaleHeadWarning, stacklevel=3)
             if name in self.no_evidence_tasks:
                 message = (

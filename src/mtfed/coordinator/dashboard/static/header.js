@@ -4,6 +4,17 @@ import { createBadge, createHtml, getElement, updateContent } from "./dom.js";
 import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
 import { countProblems } from "./sites.js";
 
+const CHALLENGER_BADGES = {
+  training: ["Predictions unchanged: a challenger trains", "neutral"],
+  discarded: ["Challenger discarded", "warning"],
+  incomplete: ["Challenger discarded: a head lacked its quorum", "warning"],
+};
+
+/** Return the tasks whose head is stale in the signed record of a version. */
+export function listMarkedTasks({ stale_tasks: staleTasks, mismatched_tasks: mismatchedTasks = [] }) {
+  return [...new Set([...staleTasks, ...mismatchedTasks])];
+}
+
 /** An ended cycle may have left heads stale, or without evidence. */
 function describeProgress({ cycle, tasks }) {
   if (cycle?.state !== "converged") return ["Training", "good"];
@@ -35,10 +46,13 @@ function createStateBadges(status) {
   const [activity, tone] = describeActivity(status);
   const replicaCount = status.replicas.filter((replica) => replica.state !== "ready").length;
   const siteCount = countProblems(status.condition_counts);
-  const staleCount = status.latest.stale_tasks.length;
+  const staleCount = listMarkedTasks(status.latest).length;
+  const challengerBadge = CHALLENGER_BADGES[status.cycle?.challenger];
   const alertCount = [status, ...status.replicas].flatMap(({ alerts }) => alerts).length;
   return [
     createBadge(activity, tone),
+    challengerBadge && createBadge(...challengerBadge),
+    status.cycle?.is_forgetting && createBadge("A revoked site is not forgotten yet", "warning"),
     replicaCount > 0 && createBadge(`${formatQuantity(replicaCount, "replica")} not ready`, "critical"),
     siteCount > 0 && createBadge(`${formatQuantity(siteCount, "site")} not contributing`, "warning"),
     staleCount > 0 && createBadge(formatQuantity(staleCount, "stale head"), "warning"),

@@ -3,6 +3,7 @@
 import { createCurve } from "./curve.js";
 import { createBadge, createHeadBadge, createHtml, createQuorumMeter, createRow, createText, getElement, getOwn, updateContent } from "./dom.js";
 import { formatCode, formatCount, formatQuantity, formatTime } from "./format.js";
+import { listMarkedTasks } from "./header.js";
 import { formatLabel, formatMetric, getMetrics, getMetricValue } from "./metrics.js";
 import { createVersionLink } from "./navigation.js";
 
@@ -68,7 +69,7 @@ function createTaskCard(task, status, { curvePoints, highlights }) {
   const [head, alert] = [status.tasks[task], getOwn(highlights.task_alerts, task)];
   const points = listPoints(task, metric, curvePoints, highlights);
   const last = points.at(-1);
-  const samples = [...curvePoints, status.latest].map(({ version, stale_tasks: tasks }) => ({ version, isStale: tasks.includes(task) }));
+  const samples = [...curvePoints, status.latest].map((item) => ({ version: item.version, isStale: listMarkedTasks(item).includes(task) }));
   return createHtml(
     "article",
     { class: `card task ${head.state} ${head.advice ? "blocked" : ""} ${alert ? "alerted" : ""}`, "data-key": task },

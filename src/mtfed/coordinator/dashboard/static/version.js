@@ -11,8 +11,11 @@ function isValidationRound(manifest) {
   return Object.values(manifest.heads).some((head) => head.is_converged);
 }
 
-function describeUpdates(manifest, task, count) {
+function describeUpdates({ manifest, has_challenger: hasChallenger }, task, count) {
   const head = getOwn(manifest.heads, task);
+  if (hasChallenger) {
+    return `${formatQuantity(count, "update")} to the challenger${head ? `'s head of ${task}` : ""}, which does not predict`;
+  }
   if (!isValidationRound(manifest)) {
     return `${formatQuantity(count, "update")} to ${head ? `the head of ${task}` : "the encoder. Select a task above to list its sites"}`;
   }
@@ -25,7 +28,8 @@ function describeUpdates(manifest, task, count) {
 
 export const updateTable = new PagedTable("site");
 
-function renderUpdates(manifest, page, selectedTask) {
+function renderUpdates(view, selectedTask) {
+  const { manifest, updates: page } = view;
   const describeHeads = ({ receipt }) =>
     receipt.summary.tasks.map((task) => (manifest.heads[task].is_stale ? `${task} (withheld)` : task)).join(", ");
   const columns = [
@@ -36,7 +40,7 @@ function renderUpdates(manifest, page, selectedTask) {
     { heading: "Heads", className: "list", getContent: describeHeads },
   ];
   if (isValidationRound(manifest)) columns.splice(1, 1);
-  updateContent(getElement("version-updates-title"), describeUpdates(manifest, selectedTask, page.row_count));
+  updateContent(getElement("version-updates-title"), describeUpdates(view, selectedTask, page.row_count));
   updateTable.render(getElement("version-updates"), columns, page, "No updates.");
 }
 
@@ -85,6 +89,8 @@ export function renderVersion(view, { validation, bestVersions, selectedTask }) 
     `round ${formatCount(manifest.round_number)}`,
     `epoch ${manifest.epoch}`,
     isMigration ? "a migration: it changes the features or the encoder" : `encoder quorum ${manifest.encoder_quorum}`,
+    view.has_challenger && "it trains a challenger, and predicts as its parent does",
+    view.keeps_forgotten_influence && "its predictions still have the influence of a site that was revoked with --forget",
     manifest.is_optimizer_reset && "optimizer reset",
     !validation && "the sites score this version in the next round",
   ];
@@ -93,7 +99,7 @@ export function renderVersion(view, { validation, bestVersions, selectedTask }) 
   updateContent(getElement("version-summary"), facts.filter(Boolean).join(" · "));
   getElement("version-contents").hidden = false;
   renderHeads(view, { validation, bestVersions, selectedTask });
-  renderUpdates(manifest, view.updates, selectedTask);
+  renderUpdates(view, selectedTask);
   updateContent(
     getElement("version-hashes"),
     Object.entries(hashes).map(([name, hash]) => [createHtml("dt", {}, name), createHtml("dd", {}, createHtml("code", {}, hash ?? "–"))]),
