@@ -6,6 +6,7 @@ therefore takes most of a target from the served model's prediction, which is pu
 
 import math
 
+from mtfed.learning.drift import list_shifted_tasks
 from mtfed.learning.fits import is_finished_on_encoder, list_redefined_tasks
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import Cycle, LearnerState
@@ -24,7 +25,7 @@ def compute_label_weights(state: LearnerState, cycle: Cycle, context: PlanningCo
     previous = state.cycle
     if previous is None or cycle.reason is CycleReason.SETTINGS:
         return {}
-    unfitted_tasks = {*previous.revised_tasks, *list_redefined_tasks(state.served, context.settings.tasks)}
+    unfitted_tasks = {*list_shifted_tasks(state), *list_redefined_tasks(state.served, context.settings.tasks)}
     is_abandoned = state.incumbent is not None or previous.outcome == "incomplete"
     known_counts: dict[str, float] = {**previous.label_counts}
     if not is_abandoned:  # The sites that have started the cycle by their return were registered before.

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
+from mtfed.learning.drift import record_loss_check
 from mtfed.learning.learner import SealedRound
 from mtfed.learning.state import LearnerState, TaskValidation, read_state
 from mtfed.protocol.base import encode
@@ -28,13 +29,17 @@ _RELATIVE_BIAS_LIMIT = 0.25
 
 
 def select_validation_scope(state: LearnerState, task: str) -> ValidationScope:
-    return "change_flag" if task in state.validations and state.validations[task].is_current else "report"
+    if (item := state.validations.get(task)) is None or not item.is_current:
+        return "report"
+    return "loss_change" if item.loss_check and item.loss_check.is_due else "change_flag"
 
 
 def expire_validations(state: LearnerState, *, keeps_references: bool = True) -> LearnerState:
     """Have the sites report again, because the served model or the data has changed."""
     validations = {
-        task: replace(item, is_current=False, reference=item.reference if keeps_references else None)
+        task: replace(
+            item, is_current=False, loss_check=None, reference=item.reference if keeps_references else None
+        )
         for task, item in state.validations.items()
     }
     return replace(state, validations=validations)
@@ -47,7 +52,9 @@ def collect_validations(state: LearnerState, sealed: SealedRound) -> dict[str, T
         bool(state.incumbent or (state.cycle and state.cycle.has_ended)),
     )
     validations = {
-        task: replace(item, version=version) for task, item in state.validations.items() if item.is_current
+        task: record_loss_check(replace(item, version=version), sealed, task)
+        for task, item in state.validations.items()
+        if item.is_current
     }
     for task in sealed.sums.tasks.keys() - validations.keys():
         if summary := _summarize_reports(sealed, task):

@@ -198,6 +198,18 @@ class Incumbent(Struct, frozen=True, kw_only=True):
     encoder_version: Count = 0
 
 
+class LossCheck(Struct, frozen=True, kw_only=True):
+    """The schedule of the checks in `mtfed.learning.drift`."""
+
+    version: Count
+    label_count: Count
+    """The base version and the task's registered labels at the last check, or else at the cycle's end."""
+    interval: PositiveCount = 1
+    is_due: bool = False
+    drifted_count: Count = 0
+    """The consecutive checks that have found the loss far from the sites' baselines."""
+
+
 class TaskValidation(Struct, frozen=True, kw_only=True):
     """A task's last report on a served model."""
 
@@ -208,6 +220,7 @@ class TaskValidation(Struct, frozen=True, kw_only=True):
     """Whether the served model has not changed since, so that the sites need not report again."""
     reference: BestVersion | None = None
     """The last score of a completed model or, while that is clearly lower, the score that it fell from."""
+    loss_check: LossCheck | None = None
 
 
 class LearnerState(Struct, frozen=True, kw_only=True):

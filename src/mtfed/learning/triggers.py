@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.learning.drift import list_shifted_tasks
 from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.fits import MAXIMUM_UNFITTED_SHARE
 from mtfed.learning.learner import PlanningContext
@@ -47,7 +48,9 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.NEW_TASK
     if _list_grown_tasks(cycle, context):
         return CycleReason.GROWTH
-    if cycle.revised_tasks or any("definition" in (base.heads[task].mismatches or ()) for task in due_tasks):
+    if list_shifted_tasks(state) or any(
+        "definition" in (base.heads[task].mismatches or ()) for task in due_tasks
+    ):
         return CycleReason.SHIFT
     return CycleReason.RETURN if due_tasks or _can_restart_again(cycle, context) else None
 
@@ -76,7 +79,7 @@ def create_cycle(state: LearnerState, context: PlanningContext, reason: CycleRea
         attempts[task] = Attempt(count=count, label_count=previous.delivered_counts[task])
     for task in _list_new_tasks(state, context) - lacking_tasks:
         attempts[task] = Attempt(count=1, label_count=cycle.label_counts[task])
-    changed_tasks = {*previous.revised_tasks, *_list_grown_tasks(previous, context), *lacking_tasks}
+    changed_tasks = {*list_shifted_tasks(state), *_list_grown_tasks(previous, context), *lacking_tasks}
     if previous.next_reason or state.incumbent:
         changed_tasks.update(previous.changed_tasks)
     return replace(cycle, attempts=attempts, changed_tasks=tuple(sorted(changed_tasks)))

@@ -1,6 +1,7 @@
 """The rounds after a cycle's end, which change no parameter."""
 
 from mtfed.learning.directive import Directive
+from mtfed.learning.drift import plan_loss_checks
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import LearnerState
 from mtfed.learning.training_phase import create_frozen_directive
@@ -12,7 +13,7 @@ class ValidationPhase:
     name = "validation"
 
     def plan_training(self, state: LearnerState, context: PlanningContext) -> Directive:
-        return create_frozen_directive(state, context)
+        return create_frozen_directive(plan_loss_checks(state, context), context)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         return directive

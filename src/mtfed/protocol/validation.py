@@ -4,8 +4,9 @@ from typing import Literal
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, PositiveCount, Struct
 
-ValidationScope = Literal["report", "change_flag"]
-"""Whether a site sends a task's validation sums, or at most the flag of a revision of its data."""
+ValidationScope = Literal["report", "loss_change", "change_flag"]
+"""Whether a site sends a task's validation sums, its loss minus `Baseline.mean_loss` as `loss_sum`, or
+neither. It can add the flag of a revision of its data to each."""
 
 
 class ValidationMetrics(Struct, frozen=True, kw_only=True):
@@ -55,6 +56,9 @@ class Baseline(Struct, frozen=True, kw_only=True):
     """The base version of the last cycle whose data was a revision of that of the cycle before."""
     is_revised: bool = False
     """Whether a restore has brought the cycle back after a revision."""
+    model_hash: str | None = None
+    mean_loss: float = 0.0
+    """The validation loss of that model, in the site's first round after the cycle's end."""
 
 
 class PairedGain(Struct, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.codec import Model
@@ -54,26 +55,38 @@ def limit_subjects(dataset: Dataset) -> Dataset:
 
 
 def add_validation_statistics(context: RoundContext) -> None:
-    """Report on the base version's own model, for each task whose scope is `report`."""
-    directive = context.directive
-    tasks = {
-        name: terms
-        for name, terms in context.statistics.items()
-        if directive.validation_scopes.get(name, "report") == "report"
-    }
-    unreportable_tasks = context.compute_once(
-        find_unreportable_tasks, {name: directive.tasks[name] for name in tasks}
+    """Report on the base version's own model, or on the change of its loss, as each task's scope asks."""
+    directive, baselines, model_hash = (
+        context.directive,
+        context.inputs.baselines,
+        context.inputs.base_model_hash,
     )
+    scopes = {name: directive.validation_scopes.get(name, "report") for name in context.statistics}
+    tasks = {name: terms for name, terms in context.statistics.items() if scopes[name] != "change_flag"}
+    new_baselines = {
+        name
+        for name in context.statistics
+        if directive.checks_revisions and name in baselines and baselines[name].model_hash != model_hash
+    }
+    scored_tasks = {name: directive.tasks[name] for name in scopes if name in tasks or name in new_baselines}
+    unreportable_tasks = context.compute_once(find_unreportable_tasks, scored_tasks)
     reports = validate_model(
         context.encoder,
         context.inputs.served,
-        {name: directive.tasks[name] for name in tasks if name not in unreportable_tasks},
+        {name: task for name, task in scored_tasks.items() if name not in unreportable_tasks},
         context.dataset.validation,
         secret_seed=context.secret_seed if context.minimum_subject_count else None,
-        subject_limits={name: _select_subject_limit(context, name) for name in tasks},
+        subject_limits={name: _select_subject_limit(context, name) for name in scored_tasks},
     )
     for name, report in reports.items():
-        if report is not None:
+        if report is None:
+            continue
+        if name in new_baselines:
+            mean_loss = report.loss_sum / report.subject_count
+            baselines[name] = replace(baselines[name], model_hash=model_hash, mean_loss=mean_loss)
+        if scopes[name] == "loss_change" and name in baselines and baselines[name].model_hash == model_hash:
+            add_loss_change(tasks[name], report, baselines[name].mean_loss)
+        elif scopes[name] == "report":
             add_validation_terms(tasks[name], report)
             sums = tasks[name]["validation"]
             sums["training_subject_count"] = context.sampler.subject_counts[name]
@@ -224,6 +237,13 @@ def add_validation_terms(terms: TaskStatistics, report: ValidationReport) -> Non
         sums[name] = getattr(report, name)
     sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
     sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
+
+
+def add_loss_change(terms: TaskStatistics, report: ValidationReport, mean_loss: float) -> None:
+    """It is exactly 0 if the validation subjects have not changed since they had `mean_loss`."""
+    terms["validation"]["loss_sum"] = (
+        report.loss_sum / report.subject_count - mean_loss
+    ) * report.subject_count
 
 
 def add_shared_noise(terms: TaskStatistics, task: TaskSettings, *, key: bytes, site_count: int) -> None:

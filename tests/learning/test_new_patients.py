@@ -1,0 +1,32 @@
+"""New patients, whose labels follow the served model or do not."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from mtfed.data.dataset import SiteDataset
+from mtfed.protocol.learning import CycleReason
+from tests.learning.linear_sites import REGRESSION, create_federation, create_rows, define_value, finish_cycle
+
+
+def split_rows(rows, subject_count):
+    rows = rows.select_rows(np.arange(subject_count))
+    is_validation = rows.subject_ids % 10 == 0
+    return SiteDataset(rows.select_rows(~is_validation), rows.select_rows(is_validation))
+
+
+@pytest.mark.parametrize(("label_offset", "expected"), [(0, CycleReason.START), (2, CycleReason.SHIFT)])
+def test_a_tenth_more_patients_start_a_cycle_only_if_they_have_drifted(tmp_path, label_offset, expected):
+    datasets = [create_rows(1100, {"days": define_value(0)}, seed=seed) for seed in range(5)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, [])
+    for index, rows in enumerate(datasets):
+        federation.set_dataset(f"site-{index}", split_rows(rows, 1000))
+    finish_cycle(federation)
+    federation.run_round()
+    for index, rows in enumerate(datasets):
+        labels = {"days": rows.labels["days"] + np.float32(label_offset) * (rows.subject_ids >= 1000)}
+        federation.set_dataset(f"site-{index}", split_rows(dataclasses.replace(rows, labels=labels), 1100))
+    for _ in range(4):
+        federation.run_round()
+    assert federation.state.cycle.reason is expected
