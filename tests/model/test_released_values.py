@@ -48,6 +48,7 @@ REPORT_FIELDS = {
 COVERED_FIELDS = {
     "head": 2.2,
     "clipped_sum": 2.2,
+    "event_times": None,
     **dict.fromkeys(["squared_error_sum", "training_weights", "training_output"]),
     **dict.fromkeys(["path_moment", "path_center", "path_gradient", "residual_moment", "residual_gradient"]),
     **dict.fromkeys(["validation_gradient", "finishing_curvature", "finishing_mean", "comparison"]),
