@@ -251,6 +251,11 @@ def test_an_invalid_definition_is_refused(tmp_path, old, new, message):
             "gives 4 classes, but the task has 3",
         ),
         ("length_of_stay", 'type = "regression"\nunit = "h"', "gives days, but the task's unit is h"),
+        (
+            "readmission",
+            'type = "time_to_event"\nhorizons_days = [7, 30, 90]',
+            "follows each row for 30 days, but the task's horizons_days end at 90",
+        ),
     ],
 )
 def test_a_definition_must_suit_its_task(tmp_path, template, keys, message):

@@ -71,6 +71,28 @@ def test_censoring_does_not_bias_the_risks():
     )
 
 
+@pytest.mark.parametrize("shape", [0.4, 1, 2])
+@pytest.mark.parametrize("risk", [0.1, 0.7])
+@pytest.mark.parametrize("censoring", ["exponential", "halfway", "at_the_start"])
+def test_any_censoring_and_any_hazard_give_the_true_risks(censoring, risk, shape):
+    generator, count = np.random.default_rng(0), 400_000
+    times = 30 * (generator.exponential(size=count) / -np.log1p(-risk)) ** (1 / shape)
+    ends = {
+        "exponential": generator.exponential(10, count),
+        "halfway": generator.choice([15, 40], count, p=[0.8, 0.2]),
+        "at_the_start": generator.choice([1, 8, 40], count, p=[0.4, 0.4, 0.2]),
+    }[censoring]
+    labels = encode_labels(np.minimum(times, ends), times <= ends)
+    outputs = logit([[np.nanmean(part) for part in SURVIVAL.split_labels(labels)]])
+    expected = 1 - (1 - risk) ** (np.array([7 / 30, 1]) ** shape)
+    assert SURVIVAL.convert_outputs(outputs)[0] == pytest.approx(expected, rel=0.05)
+
+
+def test_a_site_alone_has_no_label_for_an_interval_whose_end_it_never_sees():
+    labels = encode_labels(np.array([3, 10, 15, 15]), np.array([1, 1, 0, 0], bool))
+    np.testing.assert_array_equal(SURVIVAL.split_labels(labels), [[1, 0, 0, 0], [np.nan] * 4])
+
+
 def test_durations_at_0_and_at_a_horizon_belong_to_the_earlier_interval():
     labels = encode_labels(np.array([0, 0, 7, 7, 30, 31]), np.array([1, 0, 1, 0, 0, 1], bool))
     expected = [[1, np.nan, 1, 0, 0, 0], [np.nan, np.nan, np.nan, np.nan, 0, 0]]

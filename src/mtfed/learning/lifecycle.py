@@ -18,6 +18,7 @@ from mtfed.learning.challenger import (
 from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.distillation import compute_label_weights
 from mtfed.learning.early_promotion import EarlyPromotion
+from mtfed.learning.event_times import list_survivor_weights
 from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.fits import (
     MAXIMUM_UNFITTED_SHARE,
@@ -30,7 +31,7 @@ from mtfed.learning.optimizer import create_optimizer
 from mtfed.learning.schedule import FINE_TUNING_PEAK_RATE, RESTART_PEAK_RATE, compute_annealed_peak
 from mtfed.learning.served_metrics import collect_validations, expire_validations, select_validation_scope
 from mtfed.learning.state import Cycle, LearnerState
-from mtfed.learning.training_phase import OptimizerFactory, TrainingPhase
+from mtfed.learning.training_phase import OptimizerFactory, TrainingPhase, list_site_outputs
 from mtfed.learning.triggers import (
     count_trainable_labels,
     create_cycle,
@@ -69,6 +70,7 @@ class CycleLearner:
         directive = replace(
             directive,
             squared_errors=state.squared_errors,
+            survivor_weights=list_survivor_weights(state, list_site_outputs(directive)),
             embedding_norm=state.embedding_norm or 1.0,
             validation_scopes={task: select_validation_scope(state, task) for task in directive.loss_weights},
             cycle_version=cycle.base_version,

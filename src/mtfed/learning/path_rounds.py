@@ -61,7 +61,8 @@ def advance_paths(
             for site in site_ids
             if plan.members[site].noise_scope != "budget"
         )
-        if output in planned and (subject_count := sum(counts)):
+        if output in planned and (task_count := sum(counts)):
+            subject_count = _count_output_subjects(sealed, output, task_count)
             task_type, sums = create_task_type(plan.settings.tasks[task]), sealed.sums.records[output]
             noise_ratio = compute_noise_ratio(plan, task, site_ids)
             states[output], paths[output] = advance_path(
@@ -88,3 +89,12 @@ def advance_paths(
         elif task in sealed.parent.linear_paths and not state.get_path(task):
             paths[output] = create_path(0, code_count)
     return state.replace_task_fields("path", states), join_paths(paths)
+
+
+def _count_output_subjects(sealed: SealedRound, output: str, task_count: int) -> float:
+    """Return how many of a task's `task_count` subjects have a label of `output`, such as a late interval."""
+    count, largest_count = (
+        max(float(sums["subject_count"]), 1)
+        for sums in (sealed.sums.records[output], sealed.sums.tasks[get_task_name(output)])
+    )
+    return min(count / largest_count * task_count, count)

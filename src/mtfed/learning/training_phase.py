@@ -14,6 +14,7 @@ from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive, get_state
+from mtfed.learning.event_times import record_event_times, request_event_times
 from mtfed.learning.fits import record_training_steps
 from mtfed.learning.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.learning.learner import PlanningContext, SealedRound, Step, has_trained_head
@@ -41,7 +42,7 @@ from mtfed.learning.weights import (
 )
 from mtfed.learning.workload import plan_workload
 from mtfed.protocol.code_selection import count_path_codes
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import TaskState, TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.outputs import get_task_name, select_outputs
 from mtfed.protocol.rounds import RoundPlan
@@ -73,7 +74,7 @@ class TrainingPhase:
             annealing=compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate,
         )
         return replace(
-            _request_label_scales(directive, context),
+            request_event_times(_request_label_scales(directive, context), context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
                 context.capped_totals, directive.event_counts, state, noise_strength, context.definition
@@ -119,7 +120,11 @@ class TrainingPhase:
             sealed.definition.layout, plan, sealed.parent, sums.records, step_fractions
         )
         fresh_heads = {
-            output: _record_label_scale(sealed, output, head) for output, head in fresh_heads.items()
+            output: dataclasses.replace(
+                head,
+                state=record_event_times(_record_label_scale(sealed, output, head.state), sealed, output),
+            )
+            for output, head in fresh_heads.items()
         }
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
         state, paths = advance_paths(_advance_tasks(state, fresh_heads), sealed, fresh_heads)
@@ -215,12 +220,12 @@ def _has_stale_head(base: Manifest, state: LearnerState) -> bool:
     return any(has_trained_head(base, state, task) for task in base.stale_tasks)
 
 
-def _record_label_scale(sealed: SealedRound, task: str, head: FreshHead) -> FreshHead:
+def _record_label_scale(sealed: SealedRound, task: str, state: TaskState) -> TaskState:
     if label_scale.FIELD_NAME not in get_directive(sealed.plan).extra_fields.get(task, {}):
-        return head
+        return state
     noise_scale = label_scale.TERM_BOUND * compute_noise_ratio(sealed.plan, task, sealed.task_sites[task])
     sums = sealed.sums.tasks[task][label_scale.FIELD_NAME]
-    return dataclasses.replace(head, state=label_scale.record_label_scale(head.state, sums, noise_scale))
+    return label_scale.record_label_scale(state, sums, noise_scale)
 
 
 def _is_encoder_untrained(sealed: SealedRound) -> bool:

@@ -17,6 +17,11 @@ ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
 """By task and field: the lengths of the vectors that a round adds to the task's statistics."""
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
 Horizon = Annotated[float, Meta(ge=0.01, le=10_000)]
+EVENT_TIME_BIN_COUNT = 8
+SurvivorWeights = Annotated[
+    tuple[Fraction, ...], Meta(min_length=EVENT_TIME_BIN_COUNT + 1, max_length=EVENT_TIME_BIN_COUNT + 1)
+]
+"""See `mtfed.tasks.censoring`."""
 
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
@@ -119,6 +124,16 @@ class Attendance(Struct, frozen=True, kw_only=True):
     """The error that the bias keeps on the remaining sites. Both are in units of the output."""
 
 
+class EventTimes(Struct, frozen=True, kw_only=True):
+    """When the events of a time-to-event output happen within its interval."""
+
+    cycle_version: Count
+    round_count: PositiveCount
+    sums: tuple[Finite, ...]
+    """The mean over that many rounds of the cycle."""
+    survivor_weights: SurvivorWeights
+
+
 class TaskState(Struct, frozen=True, kw_only=True):
     """What one head's next step needs from its earlier ones. It changes only while the head is fresh."""
 
@@ -139,6 +154,7 @@ class TaskState(Struct, frozen=True, kw_only=True):
     label_deviation: Positive | UnsetType = UNSET
     """Those of a regression's targets, if `mtfed.learning.label_scale` has measured them."""
     attendance: Attendance | UnsetType = UNSET
+    event_times: EventTimes | UnsetType = UNSET
 
     @property
     def label_unit(self) -> float:
@@ -171,6 +187,7 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """It also has the tasks that the site withholds."""
     squared_errors: dict[OutputName, Positive] = {}
     task_states: dict[OutputName, TaskState] = {}
+    survivor_weights: dict[OutputName, SurvivorWeights] = {}
     path_states: dict[OutputName, PathState] = {}
     """For the tasks whose linear path the round trains."""
     finishing_states: dict[OutputName, FinishingState] = {}

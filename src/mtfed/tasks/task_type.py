@@ -2,19 +2,21 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import ClassVar, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.learning import SurvivorWeights, TaskSettings, TaskState
 from mtfed.protocol.validation import SUM_NAMES, ValidationMetrics, ValidationSummary
 from mtfed.tasks.metrics import Values
 from mtfed.tasks.statistics import COUNT_NAMES, Doubles, TaskStatistics
 
 Labels = NDArray[np.float32]
+DrawFunction = Callable[[NDArray[np.intp]], Values]
+"""It returns a number from 0 to 1 for each of the given rows, which is independent of their labels."""
 
 _SHARED_NOISE_SITE_COUNT = 4
 """A full set of the shares of noise in a masked sum has about the variance of this many sites' own."""
@@ -79,6 +81,16 @@ class TaskType(ABC):
     def split_labels(self, labels: Labels) -> list[Labels]:
         """Return each output's labels, with NaN for a row that has none."""
         return [labels]
+
+    def split_shared_labels(
+        self, labels: Labels, survivor_weights: Sequence[SurvivorWeights | None], draw_uniform: DrawFunction
+    ) -> list[Labels]:
+        """Like `split_labels`, where a row's result depends on no other row."""
+        return self.split_labels(labels)
+
+    def list_interval_labels(self, labels: Labels) -> list[Labels]:
+        """For a task with intervals, return the labels with each duration as its position in each one."""
+        return []
 
     def list_outcomes(self, labels: Labels) -> list[Labels]:
         """Return what each column of `convert_outputs` predicts, with NaN where it is unknown."""

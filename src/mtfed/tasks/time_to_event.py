@@ -2,23 +2,34 @@
 
 `horizons_days` end consecutive intervals. An output is the hazard of one: the risk of the event within it,
 for a row that has reached it. A label is the duration in days or, if it is censored, -1 less that duration.
+`mtfed.tasks.censoring` describes how a row counts in the interval in which it is censored.
 """
 
 import itertools
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from mtfed.protocol.learning import SurvivorWeights
 from mtfed.protocol.validation import ValidationMetrics, ValidationSummary
+from mtfed.tasks.censoring import (
+    BIN_EDGES,
+    CONSTANT_HAZARD_WEIGHTS,
+    compute_bin_terms,
+    estimate_survivor_weights,
+)
 from mtfed.tasks.metrics import Values, compute_concordance
 from mtfed.tasks.several_outputs import BINARY_TASK, SeveralOutputsTask, average_metrics
 from mtfed.tasks.statistics import Doubles, TaskStatistics, average_outputs, flatten_statistics
-from mtfed.tasks.task_type import Labels
+from mtfed.tasks.task_type import DrawFunction, Labels
 
 EVENT_COLUMN = "boolean_value"
 _ROUNDING_DAYS = 1e-3
 """A censored duration loses up to this much in its label."""
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+"""The fractional parts of its multiples are evenly spread."""
 
 
 def encode_labels(durations: Values, is_observed: NDArray[np.bool_]) -> Labels:
@@ -28,6 +39,18 @@ def encode_labels(durations: Values, is_observed: NDArray[np.bool_]) -> Labels:
 def decode_labels(labels: Values) -> tuple[Doubles, NDArray[np.bool_]]:
     """Return the durations, which are NaN for no label, and whether each ended with the event."""
     return np.where(labels >= 0, labels, -1 - labels.astype(np.float64)), labels >= 0
+
+
+def _draw_survivors(
+    interval_labels: Labels, survivor_weights: SurvivorWeights | None, draw_uniform: DrawFunction
+) -> Labels:
+    """Return 1 for an event, and 0 for another row with the probability of its survivor weight."""
+    positions, is_event = decode_labels(interval_labels)
+    labels = np.where(np.isnan(positions), np.float32("nan"), is_event.astype(np.float32))
+    rows = np.flatnonzero(~is_event & (positions < 1))
+    weights = np.interp(positions[rows], BIN_EDGES, survivor_weights or CONSTANT_HAZARD_WEIGHTS)
+    labels[rows[draw_uniform(rows) >= weights]] = np.nan
+    return labels
 
 
 class TimeToEventTask(SeveralOutputsTask):
@@ -60,14 +83,36 @@ class TimeToEventTask(SeveralOutputsTask):
         return (1 / self.output_count,) * self.output_count
 
     def split_labels(self, labels: Labels) -> list[Labels]:
-        """A row that is censored within an interval counts there if it has reached the middle.
+        """The survivor weights are those of `labels`. An interval whose end they do not show has no label."""
+        columns = []
+        for (start, end), interval_labels in zip(
+            itertools.pairwise([0, *self.horizons]), self.list_interval_labels(labels), strict=True
+        ):
+            positions, is_event = decode_labels(interval_labels[~np.isnan(interval_labels)])
+            weights = None
+            if (positions[~is_event] < 1).any():
+                if positions.max() <= BIN_EDGES[-2]:
+                    interval_labels[:] = np.nan
+                sums = compute_bin_terms(positions, is_event).sum(0)
+                weights = estimate_survivor_weights(sums, start_days=start, end_days=end)
+            columns.append(_draw_survivors(interval_labels, weights, lambda rows: rows * _GOLDEN_RATIO % 1))
+        return columns
 
-        Omitting all of them would overstate the hazard, because their earlier events do count.
-        """
+    def split_shared_labels(
+        self, labels: Labels, survivor_weights: Sequence[SurvivorWeights | None], draw_uniform: DrawFunction
+    ) -> list[Labels]:
+        pairs = zip(self.list_interval_labels(labels), survivor_weights, strict=True)
+        return [_draw_survivors(interval_labels, weights, draw_uniform) for interval_labels, weights in pairs]
+
+    def list_interval_labels(self, labels: Labels) -> list[Labels]:
+        """A row that outlasts an interval is censored at 1, and one that does not enter it has NaN."""
         (durations, is_observed), columns = decode_labels(labels), []
-        for start, end in zip([0, *self.horizons], self.horizons, strict=False):
-            is_at_risk = np.where(is_observed, durations > (start or -1), durations >= (start + end) / 2)
-            columns.append(np.where(is_at_risk, is_observed & (durations <= end), np.float32("nan")))
+        for start, end in itertools.pairwise([0, *self.horizons]):
+            has_entered = durations > np.where(is_observed, start or -1, start + _ROUNDING_DAYS)
+            is_event = is_observed & (durations <= end)
+            is_survivor = ~is_event & (durations + _ROUNDING_DAYS >= end)
+            positions = np.where(is_survivor, 1, (durations - start) / (end - start))
+            columns.append(np.where(has_entered, encode_labels(positions, is_event), np.float32("nan")))
         return columns
 
     def list_outcomes(self, labels: Labels) -> list[Labels]:

@@ -81,7 +81,7 @@ class BudgetRelease:
         release_sums: Callable[[Doubles], NoisySums],
     ) -> None:
         self._subject_counts = subject_counts
-        self._current_counts = CurrentCounts(dataset, subject_counts)
+        self.current_counts = CurrentCounts(dataset, subject_counts)
         self._release_sums = release_sums
         self._last_release: _Release | None = None
 
@@ -114,7 +114,7 @@ class BudgetRelease:
             result = create_untrained_result(context.statistics)
         else:
             result = gradients.create_result(
-                noisy_gradients, released.noise_scale, self._current_counts, self._subject_counts
+                noisy_gradients, released.noise_scale, self.current_counts, self._subject_counts
             )
         return dataclasses.replace(result, release_cost=released.cost)
 
@@ -133,10 +133,10 @@ class BudgetRelease:
         elif gradients is None:
             noisy_sums = self._release_sums(np.concatenate(parts))
         else:
-            counts = self._current_counts.compute_sums(names)
+            counts = self.current_counts.compute_sums(names)
             noisy_sums = self._release_sums(np.concatenate([*parts, gradients.sum_subjects(), counts]))
             values, noisy_counts = np.split(noisy_sums.values, [-len(names)])
-            self._current_counts.add_release(names, noisy_counts, noisy_sums.noise_scale)
+            self.current_counts.add_release(names, noisy_counts, noisy_sums.noise_scale)
             noisy_sums = dataclasses.replace(noisy_sums, values=values)
         self._last_release = _Release(query, inputs.round_number, noisy_sums)
         return noisy_sums

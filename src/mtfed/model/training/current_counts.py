@@ -19,13 +19,16 @@ _SIGNIFICANT_NOISE_RATIO = 3.5
 
 class CurrentCounts:
     def __init__(self, dataset: Dataset, registered_counts: Mapping[str, float]) -> None:
-        self._exact_counts = {
-            name: dataset.count_subjects(~np.isnan(labels)) for name, labels in dataset.labels.items()
-        }
+        self.count_subjects(dataset)
         self._registered_counts = registered_counts
         self._precisions = defaultdict[str, float](float)
         self._weighted_sums = defaultdict[str, float](float)
         """The sums, over all releases, of the inverse variances and of the counts times those."""
+
+    def count_subjects(self, dataset: Dataset) -> None:
+        self._exact_counts = {
+            name: dataset.count_subjects(~np.isnan(labels)) for name, labels in dataset.labels.items()
+        }
 
     def compute_sums(self, names: Sequence[str]) -> Doubles:
         """Return the scaled counts, to which a subject adds a squared norm of at most `COUNT_FRACTION`."""

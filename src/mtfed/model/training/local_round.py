@@ -7,7 +7,7 @@ from functools import cached_property
 from typing import Any, TypeVar, cast
 
 from mtfed.codec import Model
-from mtfed.data.dataset import SiteDataset
+from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.noise import derive_key
 from mtfed.model.training.sampling import RowSampler
@@ -18,6 +18,7 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.validation import Baseline
 from mtfed.tasks.statistics import TaskStatistics
+from mtfed.tasks.task_type import Labels
 from mtfed.updates.encoding import TrainingResult
 
 _Result = TypeVar("_Result")
@@ -79,6 +80,10 @@ class RoundContext:
     inputs: LocalRound
     encoder: Encoder
     dataset: SiteDataset
+    initial_training: Dataset
+    """`dataset.training` without the directive's `survivor_weights`, so only the site's data changes it."""
+    interval_labels: Mapping[str, Labels]
+    """See `OutputSplitter.list_interval_labels`."""
     sampler: RowSampler
     features: TrainingFeatures
     """In these two, one subject affects the others. A `SubjectSum` takes its rows from `subject_rows`."""

@@ -1,4 +1,4 @@
-"""A site trains each output of a head like a task of its own, with the labels of `TaskType.split_labels`.
+"""A site trains each output of a head like a task of its own, with the labels of `split_shared_labels`.
 
 The outputs share their task's weight in the encoder's loss. Each has its own bound on a subject, and its own
 noise.
@@ -13,12 +13,13 @@ import numpy as np
 
 from mtfed.codec import Model
 from mtfed.codec.outputs import split_model
-from mtfed.data.dataset import SiteDataset
-from mtfed.data.labels.outputs import split_labels
+from mtfed.data.dataset import Dataset, SiteDataset
+from mtfed.data.labels.outputs import split_shared_labels
 from mtfed.model.training.local_round import LocalRound
-from mtfed.protocol.learning import TaskSettings, TrainingDirective
+from mtfed.protocol.learning import SurvivorWeights, TaskSettings, TrainingDirective
 from mtfed.protocol.outputs import group_outputs
-from mtfed.tasks import split_tasks
+from mtfed.tasks import create_task_type, split_tasks
+from mtfed.tasks.task_type import Labels
 from mtfed.updates.encoding import TrainingResult
 
 _Value = TypeVar("_Value")
@@ -37,12 +38,46 @@ class OutputSplitter:
             for output in self._outputs.get(name, [name])
         }
 
-    def split_dataset(self, dataset: SiteDataset) -> SiteDataset:
+    def split_dataset(
+        self,
+        dataset: SiteDataset,
+        survivor_weights: Mapping[str, SurvivorWeights] = {},
+        *,
+        minimum_survivor_count: int = 0,
+    ) -> SiteDataset:
+        """Split under `survivor_weights`, except those that leave fewer survivors than were admitted.
+
+        The admission counts up to `minimum_survivor_count` subjects, without any weights.
+        """
+        if survivor_weights and minimum_survivor_count:
+            admitted, weighted = (
+                split_shared_labels(dataset.training, self._tasks, weights)
+                for weights in ({}, survivor_weights)
+            )
+            survivor_weights = {
+                output: weights
+                for output, weights in survivor_weights.items()
+                if output in weighted.labels
+                and weighted.count_subjects(weighted.labels[output] == 0)
+                >= min(admitted.count_subjects(admitted.labels[output] == 0), minimum_survivor_count)
+            }
         return dataclasses.replace(
             dataset,
-            training=split_labels(dataset.training, self._tasks),
-            validation=split_labels(dataset.validation, self._tasks),
+            training=split_shared_labels(dataset.training, self._tasks, survivor_weights),
+            validation=split_shared_labels(dataset.validation, self._tasks, survivor_weights),
         )
+
+    def list_interval_labels(self, dataset: Dataset) -> dict[str, Labels]:
+        """Return `TaskType.list_interval_labels` by output."""
+        return {
+            output: labels
+            for task in dataset.labels.keys() & self._tasks.keys()
+            for output, labels in zip(
+                self._outputs[task],
+                create_task_type(self._tasks[task]).list_interval_labels(dataset.labels[task]),
+                strict=False,
+            )
+        }
 
     def split_round(self, inputs: LocalRound) -> LocalRound:
         return dataclasses.replace(

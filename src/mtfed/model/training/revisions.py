@@ -32,7 +32,7 @@ Subjects = NDArray[np.void]
 
 def add_revision_flags(context: RoundContext) -> None:
     """Take each task's baseline in the site's first round of a cycle, and compare with it afterwards."""
-    baselines, dataset = context.inputs.baselines, context.dataset.training
+    baselines, dataset = context.inputs.baselines, context.initial_training
     version = context.directive.cycle_version
     for task in dataset.labels:
         if task not in baselines or baselines[task].version != version:

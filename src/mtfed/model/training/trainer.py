@@ -1,6 +1,7 @@
 """One site's work in one round, with or without a privacy budget."""
 
 import dataclasses
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
 from mtfed.model.training.comparison_terms import compute_comparison_sums
+from mtfed.model.training.event_time_terms import compute_event_time_sums
 from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_path_sums
 from mtfed.model.training.label_scale_terms import compute_label_scale_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
@@ -22,10 +24,12 @@ from mtfed.model.training.training_features import TrainingFeatures
 from mtfed.model.training.validation import add_validation_statistics, limit_subjects
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import create_statistics
+from mtfed.tasks.task_type import Labels
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
 
 SUM_FUNCTIONS: list[SumFunction] = [
     compute_label_scale_sums,
+    compute_event_time_sums,
     compute_path_sums,
     compute_finishing_sums,
     compute_comparison_sums,
@@ -53,23 +57,31 @@ class LocalTrainer:
         minimum_subject_count: int,
         reports_metrics: bool = True,
         budget: BudgetRelease | None = None,
+        interval_labels: Mapping[str, Labels] = {},
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
         if budget is None:
             self._encoder.controls.compile_kernels(self._encoder.device)
             compile_path_kernel()
-        self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
-        self._cached_results: dict[object, Any] = {}
-        self._sampler = RowSampler(
-            dataset.training, compute_head_subject_limit(definition.layout.parameter_count)
-        )
         self._row_budget = RowBudget()
-        self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
+        self._initial_training, self._interval_labels = dataset.training, interval_labels
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
         self._reports_metrics = reports_metrics
         self._budget = budget
+        self.set_dataset(dataset)
+
+    def set_dataset(self, dataset: SiteDataset) -> None:
+        """Train on `dataset`, which differs from the initial one only in the censored rows that count."""
+        self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
+        self._cached_results: dict[object, Any] = {}
+        self._sampler = RowSampler(
+            dataset.training, compute_head_subject_limit(self._encoder.layout.parameter_count)
+        )
+        self._features = TrainingFeatures(self._encoder, dataset.training, self._minimum_subject_count)
+        if self._budget is not None:
+            self._budget.current_counts.count_subjects(dataset.training)
 
     @property
     def encoder(self) -> Encoder:
@@ -100,6 +112,8 @@ class LocalTrainer:
             inputs=inputs,
             encoder=self._encoder,
             dataset=self._dataset,
+            initial_training=self._initial_training,
+            interval_labels=self._interval_labels,
             sampler=self._sampler,
             features=self._features,
             secret_seed=self._secret_seed,

@@ -28,7 +28,8 @@ def read_federation(path: Path) -> FederationConfiguration:
 
 def find_type_conflict(task: TaskSettings, text: str) -> str | None:
     """Describe how the labels of the definition with `text` differ from those of `task`."""
-    label = decode_definition(text).get_label_window()[1].label
+    definition = decode_definition(text)
+    label = definition.get_label_window()[1].label
     if not isinstance(label, Label) or label.class_count == 2:
         types = ["binary"]
     else:
@@ -48,4 +49,8 @@ def find_type_conflict(task: TaskSettings, text: str) -> str | None:
         and task.unit.lower()[0] != str(label.duration)[0]
     ):
         return f"gives {label.duration}, but the task's unit is {task.unit}"
+    if task.horizons_days and (follow_up := definition.compute_follow_up()) is not None:
+        days, horizon = follow_up.total_seconds() / 86_400, task.horizons_days[-1]
+        if horizon > 1.001 * days:
+            return f"follows each row for {days:g} days, but the task's horizons_days end at {horizon:g}"
     return None

@@ -162,6 +162,26 @@ class TaskDefinition(_Part, frozen=True, kw_only=True):
         for (name, window), side in itertools.product(self.windows.items(), ("start", "end")):
             yield f"{name}.{side}", window.get_boundary(name, side)
 
+    def compute_follow_up(self) -> timedelta | None:
+        """Return the time from the prediction to the end of the label's window, if that is a constant."""
+        boundaries = dict(self.iterate_boundaries())
+
+        def resolve_boundary(name: str) -> tuple[str, timedelta]:
+            """Return the boundary that an event sets, and the offset of `name` from it."""
+            offset = timedelta()
+            for _ in boundaries:  # A cycle of references is another check's error.
+                if (boundary := boundaries.get(name)) and not boundary.predicate:
+                    name, offset = boundary.reference, offset + boundary.offset
+            return name, offset
+
+        indexes = [
+            f"{name}.{side}" for name, window in self.windows.items() if (side := window.index_timestamp)
+        ]
+        (index_origin, index_offset), (end_origin, end_offset) = map(
+            resolve_boundary, (next(iter(indexes), "trigger"), f"{self.get_label_window()[0]}.end")
+        )
+        return end_offset - index_offset if index_origin == end_origin else None
+
     def list_used_predicates(self, names: list[str] | None = None) -> list[str]:
         """List the predicates that `names`, or else the trigger and the windows, refer to at any depth."""
         if names is None:

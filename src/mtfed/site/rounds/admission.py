@@ -8,12 +8,12 @@ import numpy as np
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.labels.classes import split_classes
+from mtfed.data.labels.outputs import list_shared_labels
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts, NoiseScope
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
-from mtfed.tasks import create_task_type
 
 _NOISE_SUBJECT_COUNT = 100
 """Noise of variance 1 in a gradient sum is about the sampling noise of this many subjects."""
@@ -75,8 +75,9 @@ def admit_tasks(policy: Policy, training: Dataset, tasks: Mapping[str, TaskSetti
         allows_reduced_encoder_noise=policy.allows_reduced_encoder_noise,
     )
     for task, subject_count in count_subjects(policy, training).items():
-        labels = training.labels[task]
-        columns = create_task_type(tasks[task]).split_labels(labels) if task in tasks else [labels]
+        columns = (
+            list_shared_labels(training, task, tasks[task], {}) if task in tasks else [training.labels[task]]
+        )
         counts = [training.count_subjects(rows) for part in columns for rows in split_classes(part)]
         if subject_count and any(np.isnan(part).all() for part in columns):
             explanation = "no training subject is followed into each interval of its horizons_days"

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from mtfed.aggregation.planning import MAXIMUM_HEAD_QUORUM
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset, compute_fingerprint, load_dataset
+from mtfed.data.labels.outputs import list_shared_labels
 from mtfed.data.meds.directory import HELD_OUT_SPLIT
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
@@ -190,13 +191,12 @@ class SiteEvaluator:
         if not np.isfinite(all_outputs).all():
             raise DataError("the version's output is NaN or infinite for a row")
         columns, protected_tasks, counts = iter(all_outputs.T), trainer.list_protected_tasks(assignment), {}
+        unlabelled = np.full(dataset.row_count, np.nan, np.float32)
+        dataset = replace(dataset, labels={name: dataset.labels.get(name, unlabelled) for name in tasks})
         for name, task in tasks.items():
-            task_type = create_task_type(task)
-            output_type = create_task_type(task_type.output_settings)
-            labels = dataset.labels.get(name, np.full(dataset.row_count, np.nan, np.float32))
-            for index, (output_labels, outputs) in enumerate(
-                zip(task_type.split_labels(labels), columns, strict=False)
-            ):
+            output_type = create_task_type(create_task_type(task).output_settings)
+            labels = list_shared_labels(dataset, name, task, assignment.directive.survivor_weights)
+            for index, (output_labels, outputs) in enumerate(zip(labels, columns, strict=False)):
                 # Under a budget, a test of the counts would be a release.
                 if trainer.data.ledger is not None or _has_enough_subjects(
                     output_type,

@@ -44,7 +44,7 @@ class LabelChecker:
         self.withheld_tasks: dict[str, str] | None = None
         """The explanation of each, which stays at the site. None until the first round."""
         self._encoder = encoder
-        self._dataset = dataset
+        self.dataset = dataset
         self._policy = policy
         self._ledger = ledger
         self._key = derive_key(secret_seed, "label check")
@@ -79,7 +79,7 @@ class LabelChecker:
                 self._evidence |= measure_evidence(
                     self._encoder,
                     model,
-                    self._dataset,
+                    self.dataset,
                     {task: task_types[task] for task in due_versions},
                     key=self._key,
                     has_noise=self._policy.minimum_subject_count > 0,
@@ -110,7 +110,7 @@ class LabelChecker:
         sum_factor, table_factor = math.sqrt(1 - TABLE_COST_FRACTION), math.sqrt(TABLE_COST_FRACTION)
         checks = assignment.directive.label_checks
         key = derive_key(self._key, str(assignment.round_number))
-        tables = count_tables(self._encoder, model, self._dataset, task_types, checks, key=key)
+        tables = count_tables(self._encoder, model, self.dataset, task_types, checks, key=key)
         table_factor /= math.sqrt(max(len(tables), 1))
         cost = ledger.compute_round_cost(assignment.directive.budget_share)
         values = ledger.release_sums(np.append(sum_factor * sums, table_factor * tables), cost)

@@ -17,7 +17,8 @@ from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, VerificationError
-from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.learning import SurvivorWeights, TaskSettings
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.protocol.validation import Baseline
@@ -51,6 +52,7 @@ class SiteTrainer:
         self.definition = definition
         self.data = data
         self._is_encoder_checked = False
+        self._survivor_weights: Mapping[str, SurvivorWeights] = {}
         self._label_counts = data.label_counts
         self._subject_counts = data.label_counts | data.admission.noisy_counts
         with translate_errors(DeclineReason.POLICY):
@@ -79,6 +81,7 @@ class SiteTrainer:
                 minimum_subject_count=configuration.policy.minimum_subject_count,
                 reports_metrics=configuration.policy.reports_metrics,
                 budget=budget,
+                interval_labels=self._splitter.list_interval_labels(data.dataset.training),
                 device=configuration.resources.device,
             )
             self.label_checker: LabelChecker = LabelChecker(
@@ -120,6 +123,7 @@ class SiteTrainer:
             assignment, directive=self._splitter.split_directive(assignment.directive)
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
+            self._apply_survivor_weights(assignment.directive.survivor_weights)
             withheld_tasks = self.label_checker.check_labels(
                 split_model(base),
                 output_assignment,
@@ -192,6 +196,17 @@ class SiteTrainer:
             result = self._trainer.train_round(self._splitter.split_round(inputs))
             self.label_checker.add_votes(output_assignment, result.tasks)
             return clip_result(self._splitter.join_result(result))
+
+    def _apply_survivor_weights(self, weights: Mapping[str, SurvivorWeights]) -> None:
+        """Under a privacy budget, a test of the resulting counts would be a release."""
+        if weights == self._survivor_weights:
+            return
+        minimum = max(self.configuration.policy.minimum_subject_count, MAXIMUM_CLASS_COUNT)
+        dataset = self._splitter.split_dataset(
+            self.data.dataset, weights, minimum_survivor_count=0 if self.data.ledger else minimum
+        )
+        self._trainer.set_dataset(dataset)
+        self.label_checker.dataset, self._survivor_weights = dataset.training, weights
 
     def list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
