@@ -376,3 +376,32 @@ async def test_the_page_tells_validation_from_training_and_marks_an_outage_that_
         await expect(page.locator("#activity .good")).to_have_count(0)
         output = await run_command("status", "--admin-directory", cluster.admin_directory)
         assert "1 of 2 heads converged" in output and "Converged" not in output
+
+
+async def test_the_page_says_that_a_challenger_does_not_predict_and_that_a_site_is_not_forgotten_yet(
+    tmp_path,
+):
+    write_dataset(tmp_path / "data", tasks=["mortality"])
+    path = write_federation(
+        tmp_path, last_version=2, minimum_site_count=3, tasks={"mortality": {"type": "binary"}}
+    )
+    async with (
+        run_cluster(path, tmp_path / "run", replica_count=1) as cluster,
+        open_in_chromium(cluster.replicas["replica-1"].url) as page,
+    ):
+        await cluster.add_sites(dict.fromkeys(("alpha", "beta", "gamma"), tmp_path / "data"))
+        await cluster.wait_for_version(2)
+        await run_command(
+            "admin", "revoke", "gamma", "--forget", "--admin-directory", cluster.admin_directory
+        )
+        await apply_settings(cluster, last_version=4, minimum_site_count=2)
+        await cluster.wait_for_version(4)
+        await sign_in(page, read_token(cluster))
+        for text in (
+            "Predictions unchanged: a challenger trains",
+            "A revoked site is not forgotten yet",
+            "1 stale head",
+        ):
+            await expect(page.locator("#activity")).to_contain_text(text)
+        await expect(page.locator("#version-summary")).to_contain_text("still have the influence of a site")
+        await expect(page.locator("#version-updates-title")).to_contain_text("2 updates to the challenger")

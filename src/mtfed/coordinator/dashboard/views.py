@@ -66,7 +66,7 @@ class HeadView(Struct, frozen=True, kw_only=True):
 
 class VersionView(Struct, frozen=True, kw_only=True):
     manifest: Manifest
-    """It lacks the lists of sites."""
+    """It lacks the lists of sites, and has only the affinity of the learner's state."""
     committed_at: float | None
     heads: dict[str, HeadView]
     updates: Page[UpdateRow]
@@ -112,7 +112,7 @@ class HistoryViews:
             manifest=replace(
                 manifest,
                 updates=(),
-                learning_state={},
+                learning_state={"affinity": state.affinity},
                 heads={task: replace(head, site_weights={}, withheld_sites=()) for task, head in heads},
             ),
             committed_at=await self._source.get_commit_time(version),
