@@ -105,6 +105,14 @@ async def wait_for_coordinator():
     await wait_until(lambda: asyncio.to_thread(is_answering))
 
 
+async def get_status():
+    return json.loads((await asyncio.to_thread(invoke_successfully, "status", "--json")).stdout)
+
+
+async def is_converged():
+    return (await get_status())["cycle"]["state"] == "converged"
+
+
 async def train_until(version):
     write_text("federation.toml", FEDERATION.format(version))
     await run_command("admin", "apply", "federation.toml")
@@ -168,7 +176,9 @@ async def coordinator(tmp_path, monkeypatch):
     write_text("mortality.yaml", DEFINITION)
     write_text("federation.toml", FEDERATION.format(4))
     write_events("events.csv", range(1, 900))
-    await run_command("data", "import", "events.csv", "--output-directory", "meds")
+    await run_command(
+        "data", "import", "events.csv", "--output-directory", "meds", "--held-out-fraction", 0.3
+    )
     with reserve_ports() as port:
         await run_command(
             "init", "federation.toml", "--output-directory", "cluster", "--replica", f"{HOST}:{port}"
@@ -312,3 +322,34 @@ async def test_the_monitor_checks_the_approved_version_beside_a_newer_export(coo
     await run_command("site", "export", "--tag", "earlier", *OPTIONS[2:], "--output-directory", directory)
     result = await asyncio.to_thread(invoke_command, "site", "monitor", *OPTIONS, "--json")
     assert json.loads(result.stdout)["version"] == 4
+
+
+async def test_the_federation_evaluates_a_version_from_before_a_unit_migration(coordinator):
+    write_text("meds/metadata/code_mapping.csv", MIGRATED_MAPPING)
+    write_text("features.csv", MIGRATED_FEATURES)
+    async with run_site():
+        await train_until(6)
+        write_text("federation.toml", FEDERATION.format(10_000))
+        await run_command("admin", "apply", "federation.toml")
+        result = await asyncio.to_thread(
+            invoke_successfully, "admin", "evaluate", "--tag", "clinical", "--json"
+        )
+    (output,) = json.loads(result.stdout)["tasks"]["mortality"]["held_out"].values()
+    assert output["site_count"] == 1
+
+
+async def test_a_head_of_the_former_definition_is_not_adapted_to_the_new_labels(coordinator):
+    async with run_site():
+        write_text("federation.toml", FEDERATION.format(10_000))
+        await run_command("admin", "apply", "federation.toml")
+        await wait_until(is_converged)
+        write_text("mortality.yaml", DEFINITION.replace("10d", "90d"))
+        await run_command("admin", "pause")
+        version = (await get_status())["latest"]["version"] + 3
+        write_text("federation.toml", FEDERATION.format(version))
+        await run_command("admin", "apply", "federation.toml")
+        await accept_definition()
+        await run_command("admin", "resume")
+        await wait_for_retention(STATE, "installed", version)
+    output = await run_command("site", "export", *OPTIONS[2:], "--output-directory", "model")
+    assert "task mortality is not adapted: the version's head was still fitted" in output

@@ -147,12 +147,19 @@ def resolve_served_model(state: SiteState, export: Export, *, checks_mapping: bo
         return resolve_served_model(state, export)
     tasks = configuration.policy.select_tasks(export.manifest.settings.tasks)
     wrong_labels = {name: text for name, text in read_activity(state).wrong_labels.items() if name in tasks}
+    former_heads = {
+        name: "the version's head was still fitted to the task's former definition"
+        for name, head in export.manifest.heads.items()
+        if name in tasks and "definition" in (head.mismatches or ())
+    }
     return ServedModel(
         export=replace(export, rules=pinned.apply_lines(rules)),
         configuration=configuration,
         pinned_lines=tuple(pinned.lines),
         unchecked_codes=tuple(pinned.unchecked_codes),
-        unusable_labels=wrong_labels | find_definition_conflicts(directory, tasks, history.tasks),
+        unusable_labels=wrong_labels
+        | former_heads
+        | find_definition_conflicts(directory, tasks, history.tasks),
     )
 
 

@@ -20,6 +20,7 @@ from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset, compute_fingerprint, load_dataset
 from mtfed.data.labels.outputs import list_shared_labels
 from mtfed.data.meds.directory import HELD_OUT_SPLIT
+from mtfed.data.rules.records import SiteRules
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.recalibration import count_minority_subjects
@@ -31,6 +32,7 @@ from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.permitted_data import create_read_policy
 from mtfed.site.rounds.training import SiteTrainer
+from mtfed.site.schema_history import read_schema_history
 from mtfed.site.state import SiteState
 from mtfed.site.versions.retained import read_retained_version
 from mtfed.tasks import TaskType, create_task_type
@@ -164,6 +166,13 @@ class SiteEvaluator:
         }
         if not tasks:
             return {}
+        rules = trainer.data.dataset.rules
+        if (
+            rules
+            and definition.features != trainer.definition.features
+            and (history := read_schema_history(state))
+        ):
+            rules = history.pin_lines(definition.features, rules.mapping).apply_lines(rules)
         with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
             dataset = load_dataset(
                 configuration.data_directory,
@@ -171,13 +180,13 @@ class SiteEvaluator:
                 tasks=tasks,
                 split=HELD_OUT_SPLIT,
                 policy=create_read_policy(policy),
-                rules=trainer.data.dataset.rules,
+                rules=rules and SiteRules.from_rules(rules),
                 observe_events=lambda _: report_progress(),
             )
         encoder = load_encoder(definition, device=configuration.resources.device)
         fingerprint = compute_fingerprint(configuration.data_directory, create_read_policy(policy))
         all_outputs = self._score_rows(
-            (assignment.epoch, manifest.version, list(tasks), fingerprint),
+            (assignment.epoch, manifest.version, list(tasks), fingerprint, rules),
             dataset.row_count,
             lambda rows: compute_outputs(
                 encoder,
