@@ -239,6 +239,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     alerts: tuple[str, ...] = ()
     """Conditions of the sites and rounds. Each replica has its own alerts besides."""
     has_pending_migration: bool = False
+    failed_evaluation_number: Count = 0
+    """The `CommandResult.evaluation_number` of a request that has ended because its rounds were refused."""
     required_site_count: PositiveCount = 1
     """The next round waits until this many sites have registered a task."""
     tasks: dict[Name, TaskStatus] = {}

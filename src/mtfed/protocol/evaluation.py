@@ -7,6 +7,8 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Finite, Name, NonNegative, PositiveCount, Struct
 
 BIN_COUNT: Final = 64
+MAXIMUM_REFUSAL_COUNT: Final = 2
+"""A request fails once this many rounds that had it were refused."""
 MAXIMUM_INDEX_LENGTH: Final = 64
 """Twice the number of tags."""
 
@@ -30,7 +32,7 @@ class OutputCounts(Struct, frozen=True, kw_only=True):
     site_count: Count
     """The sites that have scored held-out labels."""
     pending_site_count: Count
-    """The sites that had not yet downloaded the version."""
+    """The sites that had not yet downloaded the version, or scored all of their rows."""
     histograms: tuple[Histogram, Histogram]
 
 

@@ -81,7 +81,8 @@ def _list_problems(task: TaskCard) -> list[str]:
     problems = [_HEAD_WARNINGS[task.state]] if task.state in _HEAD_WARNINGS else []
     if task.pending_site_count:
         problems.append(
-            f"{task.pending_site_count} of its sites still lacked the version; repeat with --refresh"
+            f"{task.pending_site_count} of its sites still lacked the version or the time to score it; "
+            "they continue with --refresh"
         )
     if not task.held_out and task.changed_version:
         problems.append("it missed its quorum in the round of the evaluation; repeat with --refresh")

@@ -27,7 +27,7 @@ from mtfed.protocol.base import (
 )
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.commands import CommandId, CommandResult, LogPosition
-from mtfed.protocol.evaluation import EvaluationRequest
+from mtfed.protocol.evaluation import MAXIMUM_REFUSAL_COUNT, EvaluationRequest
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.manifest_header import build_manifest_tree
@@ -71,7 +71,7 @@ CHANGE_PREFIX = "changes/"
 _COMMAND_PREFIX = "commands/"
 """The `CommandRecord`s of this epoch, by command ID. They are written once, and are in no backup."""
 
-METADATA_VERSION: Final = 2
+METADATA_VERSION: Final = 3
 
 _RECEIPT_DECODER = msgpack.Decoder(Receipt | tuple[Receipt, ...])
 _MAXIMUM_DESCRIPTION_LENGTH = 8000
@@ -80,7 +80,7 @@ _PENDING_ROUND_NUMBER = 10**12 - 1
 
 
 class FederationRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = METADATA_VERSION
+    format_version: Literal[1, 2, 3] = METADATA_VERSION
     """The version of all records in the metadata store. A replica raises it before it writes any other."""
     epoch: PositiveCount
     definition_hash: Digest
@@ -158,6 +158,19 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     """The consecutive validation rounds, up to this one, before which nothing had changed."""
     is_idle: bool = False
     """Whether the leader has found that the next round would only repeat this one."""
+    evaluation_refusals: tuple[Count, Count] = (0, 0)
+    """The number of the last `EvaluationRequest` that a refused round had, and how many rounds those are."""
+
+    @property
+    def failed_evaluation_number(self) -> int:
+        """That of the last request that no round has any longer, because it may cause the refusals."""
+        number, refusal_count = self.evaluation_refusals
+        return number if refusal_count >= MAXIMUM_REFUSAL_COUNT else 0
+
+    def get_evaluation_request(self, settings: SettingsRecord) -> EvaluationRequest | None:
+        """Return the last request, unless it has failed."""
+        request = settings.evaluation
+        return request if request and request.number != self.failed_evaluation_number else None
 
     @property
     def last_finished_round(self) -> int:

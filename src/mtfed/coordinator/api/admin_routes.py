@@ -58,7 +58,7 @@ class AdminRoutes:
             ),
             self._create_command_route(admin_api.PAUSE, changes.set_paused),
             self._create_command_route(admin_api.RETRAIN, changes.request_retraining),
-            self._create_command_route(admin_api.EVALUATE, changes.request_evaluation),
+            self._create_command_route(admin_api.EVALUATE, self._request_evaluation),
             self._create_command_route(listings.SET_TAG, changes.set_tag),
             self._create_command_route(accounts.ADD_USER, changes.add_user),
             self._create_command_route(accounts.REVOKE_USER, changes.revoke_user),
@@ -99,6 +99,10 @@ class AdminRoutes:
             )
 
         return self._access.create_route(endpoint, execute_command, maximum_size=maximum_size)
+
+    async def _request_evaluation(self, view: ClusterView, request: admin_api.EvaluateRequest) -> Change:
+        latest = await self._history.get_manifest(view.round.latest)
+        return await changes.request_evaluation(view, request, latest)
 
     async def _get_position(self, _: Empty) -> commands.LogPosition:
         return self._commands.get_position()

@@ -145,6 +145,7 @@ class StatusReporter:
             seconds_to_next_round=seconds_to_next_round,
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
+            failed_evaluation_number=record.failed_evaluation_number,
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=transitions.get_required_site_count(record, settings, is_masked=is_masked),
             cycle=_describe_cycle(get_state(plan) if current_round and plan else state, settings),

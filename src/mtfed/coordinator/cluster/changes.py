@@ -6,6 +6,7 @@ from collections.abc import Collection
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.evaluation import select_pending_request
 from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.accounts import (
@@ -22,6 +23,7 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
+from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.roles import Role
 from mtfed.protocol.setting_changes import list_changes
 from mtfed.protocol.settings import Settings
@@ -110,12 +112,21 @@ async def request_retraining(view: ClusterView, _: Empty) -> Change:
     )
 
 
-async def request_evaluation(view: ClusterView, request: EvaluateRequest) -> Change:
+async def request_evaluation(view: ClusterView, request: EvaluateRequest, latest: Manifest) -> Change:
+    """Join a pending request for the same version, and refuse to replace one for another tagged version."""
     if request.version not in view.tags.versions.values():
         raise RequestError(
             ErrorCode.CONFLICT, f"version {request.version} has no tag, so sites do not keep it"
         )
     number = previous.number + 1 if (previous := view.settings.evaluation) else 1
+    pending = select_pending_request(view.round.get_evaluation_request(view.settings), latest)
+    if pending and pending.version == request.version:
+        number = pending.number
+    elif pending and pending.version in view.tags.versions.values():
+        raise RequestError(
+            ErrorCode.CONFLICT,
+            f"the evaluation of version {pending.version} is pending; repeat the command after its round",
+        )
     record = replace(view.settings, evaluation=EvaluationRequest(number=number, version=request.version))
     return Change(
         description=f"requested an evaluation of version {request.version}",

@@ -80,10 +80,14 @@ class RoundCommitter:
             return True
         puts = {}
         if refusal is not None:
-            view = self._view
+            view, plan = self._view, await self._history.find_plan(record)
             result, blobs = self._prepare_refusal(result, receipts, refusal)
             record = transitions.refuse_round(
-                record, view.settings, refusal, has_lower_quorum=view.has_lower_quorum()
+                record,
+                view.settings,
+                refusal,
+                has_lower_quorum=view.has_lower_quorum(),
+                evaluation=plan.evaluation if plan else None,
             )
             for site_id in transitions.list_suspended_sites(refusal):
                 site = view.sites[site_id].pin_quorum_tasks(view.settings)

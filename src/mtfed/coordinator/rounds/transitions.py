@@ -17,6 +17,7 @@ from mtfed.learning.lifecycle import DEFAULT_LEARNER
 from mtfed.protocol.base import Digest
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
+from mtfed.protocol.evaluation import EvaluationRequest
 from mtfed.protocol.manifest import Manifest, RoundResult
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, KeyHolders
 from mtfed.protocol.rounds import Quorums, RoundPlan
@@ -81,7 +82,7 @@ def plan_next_round(
         },
         retraining_count=settings.retraining_count or 0,
         forgetting_count=settings.forgetting_count,
-        evaluation=settings.evaluation or None,
+        evaluation=previous.get_evaluation_request(settings),
         offline_sites=offline_sites,
         learner=learner,
     )
@@ -119,19 +120,30 @@ def open_round(
         wrong_answers=previous.wrong_answers,
         planned_revision=changed_revision,
         quiet_round_count=quiet_round_count,
+        evaluation_refusals=previous.evaluation_refusals,
     )
 
 
 def refuse_round(
-    record: RoundRecord, settings: SettingsRecord, error: RoundRefusedError, *, has_lower_quorum: bool
+    record: RoundRecord,
+    settings: SettingsRecord,
+    error: RoundRefusedError,
+    *,
+    has_lower_quorum: bool,
+    evaluation: EvaluationRequest | None = None,
 ) -> RoundRecord:
     """Return `record` with what the next round needs of `error`. `finish_round` must follow.
 
-    `has_lower_quorum` says whether the next round would have a lower encoder quorum.
+    `has_lower_quorum` says whether the next round would have a lower encoder quorum. `evaluation` is the
+    request that the refused round had.
     """
     if isinstance(error, ClassMinimumError):
         tasks = error.tasks.union(record.tasks_below_minimum)
         record = replace(record, tasks_below_minimum=tuple(sorted(tasks)))
+    elif evaluation is not None:
+        number, count = record.evaluation_refusals
+        count = count + 1 if number == evaluation.number else 1
+        record = replace(record, evaluation_refusals=(evaluation.number, count))
     has_new_settings = record.settings_generation != settings.generation
     is_superseded = has_new_settings or has_lower_quorum or error.reason in _REPEATED_REASONS
     # Without a plan hash the next round opens at once, at either pace.
