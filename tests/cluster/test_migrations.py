@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import create_backup, open_backup
 from mtfed.admin.client import AdminClient
+from mtfed.admin.evaluation import read_model_card
 from mtfed.admin.export import export_version
 from mtfed.admin.restore import restore_cluster
 from mtfed.codec import apply_verified_step
@@ -133,6 +134,37 @@ async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
         assert (await audit_site(state.directory)).discrepancies == ()
 
 
+async def test_a_removed_code_and_another_encoder_change_no_prediction_until_the_promotion(
+    start_cluster, small_cohort, features, tmp_path
+):
+    cluster = await start_cluster(site_count=4, last_version=3)
+    await cluster.wait_for_version(3)
+    expected = await compute_exported_outputs(cluster.admin, 3, tmp_path, small_cohort)
+    model = ModelConfiguration(encoder="small", version=3)
+    output = await apply_changes(cluster, features=features[1:], model=model, last_version=9)
+    await cluster.wait_for_version(9)
+    for version in (4, 5, 9):
+        outputs = await compute_exported_outputs(cluster.admin, version, tmp_path, small_cohort)
+        np.testing.assert_array_equal(outputs, expected)
+    assert "keeps its features, its encoder and its predictions" in output and "preserved" not in output
+    assert (await read_model_card(cluster.admin, 9)).code_count == len(features)
+    state = cluster.sites["site-000"].state
+    await wait_until(RetainedVersion(state, "installed", 1, 9).read_record)
+    await asyncio.to_thread(export_site_version, state.directory, tmp_path / "site-export", tag=None)
+    assert len(load_export(tmp_path / "site-export").definition.features) == len(features)
+
+    await cluster.replicas["replica-1"].kill()
+    await cluster.replicas["replica-1"].start()
+    await apply_changes(cluster, last_version=45)
+    await cluster.wait_for_version(45)
+    await export_version(cluster.admin, 45, output_directory=tmp_path / "export")
+    export = load_export(tmp_path / "export")
+    assert (len(export.definition.features), export.definition.format_version) == (len(features) - 1, 3)
+    assert export.model.heads and (await read_model_card(cluster.admin, 45)).code_count == len(features) - 1
+    await assert_valid_history(cluster.admin, migration_versions=[4])
+    await assert_promises_hold(cluster)
+
+
 async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(start_cluster, features):
     cluster = await start_cluster(replica_count=3, site_count=3, last_version=1)
     await cluster.wait_for_version(1)
@@ -181,7 +213,7 @@ async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_c
     for site in prepared:
         permit_encoder(site)
     output = await apply_changes(cluster, model=ModelConfiguration(encoder=CUSTOM_ENCODER), last_version=17)
-    assert "every task starts untrained" in output
+    assert "keeps its features, its encoder and its predictions" in output
     await cluster.wait_for_version(17)
     assert (await get_site_status(cluster.admin, unprepared.name)).decline_reason == "policy"
     manifest = await cluster.admin.get_manifest(4)

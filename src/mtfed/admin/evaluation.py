@@ -29,7 +29,10 @@ async def read_model_card(archive: Archive, version: int | None) -> ModelCard:
         item.version: (await archive.list_rounds(item.round_number, 1))[0].finished_at
         for item in filter(None, (manifest, evaluation_manifest))
     }
-    definition, tags = await archive.read_definition(manifest), await archive.get_tags()
+    definition = await archive.read_definition(
+        await archive.get_manifest(manifest.served_specification_version)
+    )
+    tags = await archive.get_tags()
     return await asyncio.to_thread(
         create_model_card, definition, manifest, evaluation_manifest, tags=tags, commit_times=commit_times
     )

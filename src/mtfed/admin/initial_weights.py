@@ -27,7 +27,7 @@ async def check_initial_weights(
         if (earlier_definition := await archive.read_definition(manifest)).encoder != definition.encoder:
             break
         definition = earlier_definition
-    weights, model = read_weights(path), await archive.fetch_model(version)
+    weights, model = read_weights(path), (await archive.fetch_model(version)).in_force
     matches = [
         np.array_equal(tensor.float().numpy(), values)
         for key, values in iterate_tensors(definition.layout, model.encoder)

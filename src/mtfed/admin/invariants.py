@@ -146,6 +146,7 @@ class HeadConstraints:
     unchanged_tasks: tuple[str, ...]
     """Their served heads must equal the parent's."""
     starts_challenger: bool
+    is_migration: bool = False
 
 
 def extract_constraints(manifest: Manifest) -> HeadConstraints:
@@ -160,6 +161,7 @@ def extract_constraints(manifest: Manifest) -> HeadConstraints:
             and (head.changed_version or not manifest.is_forgetting)
         ),
         starts_challenger=cycle is not None and cycle.phase == "start",
+        is_migration=manifest.is_migration,
     )
 
 
@@ -180,7 +182,7 @@ def check_unchanged_heads(
         if not is_equal(task, parent, model):
             state = "stale" if task in constraints.stale_tasks else "unchanged"
             yield f"{state} head {task} differs from its parent"
-    if (challenger := model.challenger) is None:
+    if (challenger := model.challenger) is None or constraints.is_migration:
         return
     if not constraints.starts_challenger and parent.challenger is None:
         yield "a challenger starts outside of a cycle's first round"
@@ -197,6 +199,7 @@ def check_specification(
     version: int, reference: SpecificationReference | None, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
     """Require that `reference` is to the model's specification, which only migrations change."""
+    parent, model = parent.in_force, model.in_force
     digest = None if model.specification is None else hash_bytes(encode(model.specification))
     if digest != (reference and reference.digest):
         yield f"the model has specification {digest}, which its manifest does not reference"

@@ -2,11 +2,11 @@
 
 import asyncio
 import operator
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.encoder_process import check_encoder_in_new_process
+from mtfed.codec.migration import defer_migration
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names
@@ -20,7 +20,7 @@ class ModelChange:
     step: bytes
     descriptions: list[str]
     warnings: list[str]
-    """The reasons why predictions change."""
+    """The reasons why predictions will change."""
 
 
 async def plan_model_change(
@@ -29,7 +29,11 @@ async def plan_model_change(
     """Plan the migration from the version of `manifest`, which has `definition`, to `federation`."""
     model = await archive.fetch_model(manifest.version)
     planned = await asyncio.to_thread(
-        plan_migration, federation, definition, model, specification_version=manifest.specification_version
+        plan_migration,
+        federation,
+        definition,
+        model.in_force,
+        specification_version=manifest.specification_version,
     )
     migration, target = planned.migration, planned.migration.specification
     if target.encoder != definition.encoder:
@@ -58,31 +62,39 @@ async def plan_model_change(
             f"The encoder changes from version {definition.format_version} to {target.format_version}, "
             f"which has {target.layout.parameter_count:,} parameters."
         )
+    # A rescaling that comes with another unit describes the same values, which the sites then convert.
+    has_other_inputs = bool(removed or reinterpreted or set(rescaled).difference(changed_units))
+    is_preserved = planned.changed_tasks == [] and not planned.output_error and not has_other_inputs
+    if model.in_force is not model or (model.heads and not is_preserved):
+        step = defer_migration(planned.step, definition.get_specification())
+        descriptions.append(
+            "The served model keeps its features, its encoder and its predictions until a new model has been "
+            "trained with this change, which then replaces it without a comparison."
+        )
+        warnings = _list_warnings(planned, removed, rescaled)
+        return ModelChange(step=step, descriptions=descriptions, warnings=warnings)
     descriptions.append(
         f"{len(migration.mapping.runs)} of {len(target.layout.tensors)} tensors and "
         f"{'all' if migration.head_runs else 'no'} heads carry over. "
         f"Each site downloads {len(planned.step):,} bytes."
     )
-    warnings = list(_list_warnings(planned, removed, rescaled)) if model.heads else []
-    if model.heads and not (warnings or reinterpreted):
+    if model.heads and not rescaled:
         descriptions.append("Predictions are preserved.")
-    return ModelChange(step=planned.step, descriptions=descriptions, warnings=warnings)
+    return ModelChange(
+        step=planned.step,
+        descriptions=descriptions,
+        warnings=_list_warnings(planned, [], rescaled) if model.heads else [],
+    )
 
 
-def _list_warnings(planned: PlannedMigration, removed: list[str], rescaled: list[str]) -> Iterator[str]:
-    if planned.output_error is None:
-        yield "the encoder in force is not installed here, so the two encoders' outputs were not compared"
-    if not planned.migration.head_runs:
-        yield "the heads do not fit the new encoder, so every task starts untrained; earlier versions remain"
-        return
-    if planned.changed_tasks:
-        yield f"predictions are not preserved: those of {format_names(planned.changed_tasks)} change"
-    if planned.output_error:
-        yield (
-            f"predictions are not preserved: the encoder's outputs for random rows change by "
-            f"{100 * planned.output_error:.3g}% of their standard deviation, so scores may fall"
-        )
-    if removed:
-        yield "predictions change for rows that have a removed code"
-    if rescaled:
-        yield "predictions change for rows that have a rescaled code, unless the sites' unit changes to match"
+def _list_warnings(planned: PlannedMigration, removed: list[str], rescaled: list[str]) -> list[str]:
+    conditions = {
+        "the encoder in force is not installed here, so the two encoders' outputs were not compared": (
+            planned.output_error is None
+        ),
+        "predictions will change for rows that have a removed code": bool(removed),
+        "predictions will change for rows that have a rescaled code, unless the sites convert it to match": (
+            bool(rescaled)
+        ),
+    }
+    return [warning for warning, is_due in conditions.items() if is_due]

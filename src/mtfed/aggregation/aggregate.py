@@ -117,7 +117,9 @@ def aggregate_round(
         round_number=plan.round_number,
         parent_hash=parent_hash,
         definition_hash=parent_manifest.definition_hash,
-        specification=parent_manifest.specification,
+        specification=parent_manifest.specification
+        if model.challenger or not parent_manifest.specification
+        else replace(parent_manifest.specification, served_version=UNSET),
         model_hash=parent_manifest.model_hash if model is parent else hash_model(model),
         step_hash=hash_bytes(step.data),
         optimizer_state_hash=None if step.optimizer_state is None else hash_bytes(step.optimizer_state),

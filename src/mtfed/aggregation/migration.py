@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
-from mtfed.learning.challenger import restore_incumbent
+from mtfed.learning.challenger import create_incumbent, restore_incumbent
 from mtfed.learning.state import LearnerState, format_state, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -26,7 +26,7 @@ def migrate_version(
 ) -> tuple[Manifest, Model]:
     """Return the version that `step` makes of `parent`, or raise `FormatError` if it does not apply.
 
-    The version has no updates, so each head that it keeps is stale. Any challenger is discarded.
+    The version has no updates, so each head that it keeps is stale. Any earlier challenger is discarded.
     """
     migration, _ = parse_migration(step)
     if migration.base_specification_version != parent_manifest.specification_version:
@@ -44,7 +44,9 @@ def migrate_version(
         round_number=round_number,
         parent_hash=parent_hash,
         specification=SpecificationReference(
-            version=version, digest=hash_bytes(encode(migration.specification))
+            version=version,
+            digest=hash_bytes(encode(migration.specification)),
+            served_version=parent_manifest.served_specification_version if model.challenger else UNSET,
         ),
         model_hash=hash_model(model),
         step_hash=hash_bytes(step),
@@ -70,7 +72,10 @@ def _migrate_state(state: LearnerState, model: Model) -> LearnerState:
     """A kept head has the same outputs, so its state stays valid. The next round starts a cycle."""
     if state.incumbent and state.cycle:
         state = restore_incumbent(replace(state, cycle=replace(state.cycle, outcome="discarded")))
-    if not model.heads:
+    if model.challenger:
+        validations = {task: replace(item, loss_check=None) for task, item in state.validations.items()}
+        state = replace(state, incumbent=create_incumbent(state, is_superseded=True), validations=validations)
+    elif not model.heads:
         state = replace(state, tasks={}, validations={}, removed_heads={}, embedding_norm=UNSET)
     return replace(state, expected_rms=UNSET)
 

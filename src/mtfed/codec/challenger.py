@@ -35,6 +35,7 @@ def apply_challenger_step(layout: Layout, parent: Model, step: Buffer) -> tuple[
     reader = Reader(step, "challenger step")
     reader.read_preamble(CHALLENGER_PREAMBLE)
     header, incumbent = reader.read_header(ChallengerStep), replace(parent, challenger=None)
+    specification, layout = parent.in_force.specification, parent.in_force.get_layout(layout)
     values = reader.read_floats(layout.parameter_count if header.action == "values" else 0)
     if header.action != "promote":
         reader.check_end()
@@ -42,7 +43,7 @@ def apply_challenger_step(layout: Layout, parent: Model, step: Buffer) -> tuple[
         return replace(parent, challenger=incumbent), b""
     if header.action in ("seed", "values"):
         encoder = values.copy() if len(values) else create_initial_model(layout, header.seed).encoder
-        return replace(parent, challenger=Model(encoder, {}, specification=parent.specification)), b""
+        return replace(parent, challenger=Model(encoder, {}, specification=specification)), b""
     if parent.challenger is None:
         raise FormatError(f"the step has the action {header.action!r}, but its parent has no challenger")
     model = incumbent if header.action == "discard" else parent.challenger.remove_heads(header.removed_tasks)

@@ -10,6 +10,7 @@ from typing import Literal
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.codec.framing import Reader, encode_header
@@ -24,7 +25,7 @@ from mtfed.protocol.errors import FormatError
 
 MIGRATION_PREAMBLE = b"MTFG\x04"
 _VERSION_3_PREAMBLE = b"MTFG\x03"
-"""Its header has no `keeps_output_paths`."""
+"""Its header has neither `keeps_output_paths` nor `served_specification`."""
 _VERSION_2_PREAMBLE = b"MTFG\x02"
 """Nor has this one's `code_runs`."""
 _VERSION_1_PREAMBLE = b"MTFG\x01"
@@ -69,6 +70,8 @@ class Migration(Struct, frozen=True, kw_only=True):
     """The codes that keep their weights in the linear paths, by their indexes among the paths' codes."""
     keeps_output_paths: Literal[True] | UnsetType = UNSET
     """Without it, only the first output of a head keeps its linear path."""
+    served_specification: ModelSpecification | UnsetType = UNSET
+    """The parent's. With it, the served model stays as it is, and the migrated one is its challenger."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -82,6 +85,13 @@ def parse_migration(step: Buffer) -> tuple[Migration, Reader]:
     reader = Reader(step, "migration")
     reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_3_PREAMBLE, _VERSION_2_PREAMBLE, _VERSION_1_PREAMBLE)
     return reader.read_header(Migration), reader
+
+
+def defer_migration(step: bytes, served_specification: ModelSpecification) -> bytes:
+    """Return a step that applies `step` only to a challenger of its parent."""
+    migration, values = parse_migration(step)
+    header = replace(migration, served_specification=served_specification)
+    return b"".join([encode_migration(header), values.read_remainder()])
 
 
 def migrate_encoder(migration: Migration, values: Reader, parent: Vector) -> Vector:

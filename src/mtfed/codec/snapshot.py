@@ -58,6 +58,11 @@ class Model:
         return self.challenger or self
 
     @property
+    def in_force(self) -> "Model":
+        """The model with the newest specification. A migration may have given that only to the challenger."""
+        return self if self.trained.specification == self.specification else self.trained
+
+    @property
     def has_training_state(self) -> bool:
         return bool(self.training_heads or self.pending_change or self.challenger)
 

@@ -183,8 +183,18 @@ def _apply_plain_step(layout: Layout, parent: Model, step: Buffer, thread_count:
 
 def _apply_migration(layout: Layout, parent: Model, step: Buffer) -> Model:
     migration, values = parse_migration(step)
-    if migration.mapping.source_layout != layout:
+    source = parent.in_force
+    if migration.mapping.source_layout != source.get_layout(layout):
         raise FormatError("the migration is for another layout than that of the parent")
+    migrated = _migrate_model(migration, values, source)
+    if source is parent and not migration.served_specification:
+        return migrated
+    # The served model states even the specification of version 0, because the one in force differs.
+    specification = parent.specification or migration.served_specification or None
+    return dataclasses.replace(parent, specification=specification, challenger=migrated)
+
+
+def _migrate_model(migration: Migration, values: Reader, parent: Model) -> Model:
     return Model(
         encoder=migrate_encoder(migration, values, parent.encoder),
         heads=migrate_heads(migration, parent.heads),

@@ -22,6 +22,8 @@ from mtfed.tasks.comparison import FIELD_NAME, TERM_WEIGHTS, compute_difference_
 QUORUM_TIMEOUT_ROUND_COUNT = 12
 """A promotion waits this long for the heads' quorums. A head that is absent as long prevents a restart."""
 
+_MIGRATION_RETRY_COUNT = 3
+"""A site can deliver in other rounds and yet be too slow to train. `admin retrain` tries once more."""
 _TASK_REASONS = (CycleReason.NEW_TASK, CycleReason.RETURN)
 """Such a cycle is not repeated at once if only the tasks that started it are incomplete."""
 _GAIN_PRIORS = {False: (0.0, 0.015), True: (0.03, 0.03)}
@@ -40,13 +42,8 @@ _LOSS_FACTOR = 5
 
 def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
     """Return the state of the round that starts `cycle`. It replaces any challenger of `state`."""
-    state = restore_incumbent(state)
-    incumbent = Incumbent(
-        tasks=state.tasks,
-        affinity=state.affinity,
-        embedding_norm=state.embedding_norm,
-        encoder_version=state.encoder_version,
-    )
+    is_superseded, state = state.is_migrating, restore_incumbent(state)
+    incumbent = create_incumbent(state, is_superseded=is_superseded)
     if cycle.is_restart:
         state = replace(state, tasks={}, affinity={}, embedding_norm=UNSET, expected_rms=UNSET)
     if cycle.forgetting_count != state.forgotten_count:  # Nothing that a sum has affected is kept.
@@ -58,6 +55,16 @@ def start_challenger(state: LearnerState, cycle: Cycle) -> LearnerState:
         )
     cycle = replace(cycle, base_version=cycle.base_version + 1, phase=StartPhase.name)
     return replace(state, cycle=cycle, incumbent=incumbent)
+
+
+def create_incumbent(state: LearnerState, *, is_superseded: bool) -> Incumbent:
+    return Incumbent(
+        tasks=state.tasks,
+        affinity=state.affinity,
+        embedding_norm=state.embedding_norm,
+        encoder_version=state.encoder_version,
+        is_superseded=is_superseded,
+    )
 
 
 def restore_incumbent(state: LearnerState) -> LearnerState:
@@ -150,10 +157,21 @@ class ComparisonPhase:
         assert incumbent is not None
         absent_tasks = changed_tasks.intersection(challenger.heads).difference(sealed.sums.tasks)
         is_forgetting = cycle.forgetting_count != state.forgotten_count
-        is_complete = is_forgetting or changed_tasks.issubset(challenger.heads)
+        if state.is_migrating and not is_forgetting:
+            unfinished_tasks = {
+                task
+                for task in changed_tasks & incumbent.heads.keys()
+                if not is_finished_on_encoder(state, task)
+            }
+            if absent_tasks & incumbent.heads.keys() or unfinished_tasks:
+                return Step(), _await_migrated_heads(
+                    replace(state, cycle=cycle), unfinished_tasks & sealed.sums.tasks.keys()
+                )
+        is_forced = is_forgetting or state.is_migrating
+        is_complete = is_forced or changed_tasks.issubset(challenger.heads)
         if is_complete and absent_tasks and cycle.comparison_round_count < QUORUM_TIMEOUT_ROUND_COUNT:
             return Step(), replace(state, cycle=cycle)
-        if not is_forgetting and (absent_tasks or not is_complete):
+        if not is_forced and (absent_tasks or not is_complete):
             missing_tasks = absent_tasks | changed_tasks.difference(challenger.heads)
             is_repeated = cycle.reason not in _TASK_REASONS or not missing_tasks.issuperset(
                 cycle.changed_tasks
@@ -162,7 +180,7 @@ class ComparisonPhase:
             cycle = replace(cycle, next_reason=cycle.reason if is_repeated else None)
             return _discard_challenger(state, sealed, cycle, "incomplete")
         state = replace(state, incomplete_count=0)
-        if not is_forgetting and not prefers_challenger(
+        if not is_forced and not prefers_challenger(
             cycle.gains,
             changed_tasks=cycle.changed_tasks,
             new_task_count=len(changed_tasks.difference(incumbent.heads)),
@@ -184,6 +202,15 @@ class ComparisonPhase:
             forgotten_count=cycle.forgetting_count,
             first_influence_version=cycle.base_version if is_forgetting else state.first_influence_version,
         )
+
+
+def _await_migrated_heads(state: LearnerState, returned_tasks: Collection[str]) -> LearnerState:
+    """Keep both models until each served head has a finished successor. A return repeats the cycle."""
+    assert state.cycle is not None
+    if not returned_tasks or state.incomplete_count >= _MIGRATION_RETRY_COUNT:
+        return state
+    cycle = replace(state.cycle, next_reason=CycleReason.MIGRATION)
+    return replace(state, cycle=cycle, incomplete_count=state.incomplete_count + 1)
 
 
 def promote_challenger(
@@ -230,7 +257,7 @@ def add_comparison_fields(
         task: directive.extra_fields.get(task, {}) | {FIELD_NAME: len(TERM_WEIGHTS)}
         for task, head in context.base.heads.items()
         if head.changed_version and directive.state.has_head(task)
-        if task in context.settings.tasks and task not in omitted_tasks
+        if task in context.settings.tasks and task not in omitted_tasks and not directive.state.is_migrating
     }
     return replace(directive, extra_fields=directive.extra_fields | fields)
 

@@ -113,7 +113,8 @@ def _select_cycle(state: LearnerState, context: PlanningContext) -> LearnerState
     if reason := find_reason(state, context):
         accepts_fall = reason is CycleReason.REQUEST and state.incumbent is None
         state = _start_cycle(state, context, create_cycle(state, context, reason))
-        state = expire_validations(state, keeps_references=not accepts_fall)
+        if not state.is_migrating:
+            state = expire_validations(state, keeps_references=not accepts_fall)
     else:
         # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
         assert state.cycle is not None
@@ -134,7 +135,7 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
     tasks = [
         task for task, head in base.heads.items() if head.changed_version and task in context.settings.tasks
     ]
-    if cycle.forgetting_count != state.forgotten_count:
+    if cycle.forgetting_count != state.forgotten_count or state.is_migrating:
         return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
     if not tasks and state.incumbent is None:
         return replace(state, cycle=replace(cycle, peak_rate=full_rate))

@@ -29,6 +29,8 @@ _RELATIVE_BIAS_LIMIT = 0.25
 
 
 def select_validation_scope(state: LearnerState, task: str) -> ValidationScope:
+    if state.is_migrating:  # The sites have the features of only the challenger.
+        return "change_flag"
     if (item := state.validations.get(task)) is None or not item.is_current:
         return "report"
     return "loss_change" if item.loss_check and item.loss_check.is_due else "change_flag"

@@ -196,6 +196,9 @@ class Incumbent(Struct, frozen=True, kw_only=True):
     affinity: dict[Name, dict[Name, Finite]]
     embedding_norm: Positive | UnsetType = UNSET
     encoder_version: Count = 0
+    is_superseded: bool = False
+    """Whether a migration has given only the challenger another specification. No site can then score the
+    served model, and the challenger is never discarded."""
 
 
 class LossCheck(Struct, frozen=True, kw_only=True):
@@ -270,6 +273,10 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     def is_training(self) -> bool:
         """Whether the model of `tasks` is in its cycle's training or finishing rounds."""
         return self.cycle is not None and self.cycle.phase in ("training", "finishing")
+
+    @property
+    def is_migrating(self) -> bool:
+        return self.incumbent is not None and self.incumbent.is_superseded
 
     @property
     def squared_errors(self) -> dict[str, float]:

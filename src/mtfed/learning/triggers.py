@@ -41,7 +41,7 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return None
     if cycle.has_ended and has_outdated_settings(cycle, context):
         return CycleReason.SETTINGS
-    if cycle.next_reason and cycle.has_ended:
+    if cycle.next_reason and (cycle.has_ended or state.is_migrating):
         return cycle.next_reason
     due_tasks = _list_lacking_tasks(cycle, context) - _list_deferred_tasks(cycle, context)
     if _list_new_tasks(state, context) or any(not base.heads[task].changed_version for task in due_tasks):

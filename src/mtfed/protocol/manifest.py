@@ -75,6 +75,8 @@ class SpecificationReference(Struct, frozen=True, kw_only=True):
     version: PositiveCount
     """The version whose step, a migration, contains the `ModelSpecification`."""
     digest: Digest
+    served_version: Count | UnsetType = UNSET
+    """While only the challenger has the specification: the `version` of that of the served model."""
 
 
 class UpdateTree(Struct, frozen=True, kw_only=True):
@@ -127,6 +129,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     @property
     def specification_version(self) -> int:
         return 0 if self.specification is UNSET else self.specification.version
+
+    @property
+    def served_specification_version(self) -> int:
+        version = self.specification.served_version if self.specification else UNSET
+        return self.specification_version if version is UNSET else version
 
     @property
     def evaluation_index(self) -> EvaluationIndex:

@@ -218,7 +218,7 @@ class _SiteLoop:
             self._previous_lag, self._futile_pass_count, self._behind_since = math.inf, 0, math.inf
             self._retainer.retain_installed_version()
         assert self._store.loaded is not None
-        if self._store.loaded.model.specification != federation.specification:
+        if self._store.loaded.model.in_force.specification != federation.specification:
             return False  # The site trains only with the specification that the version's signature covers.
         self._failure = None
         if assignment is None:

@@ -83,7 +83,7 @@ class Rebuilder:
             version = manifest.specification_version - manifest.is_migration
         model = await self.rebuild_model(0)
         for step in reversed(steps):
-            model = await asyncio.to_thread(codec.apply_step, self.definition.layout, model, step)
+            model = (await asyncio.to_thread(codec.apply_step, self.definition.layout, model, step)).trained
         return model.encoder
 
     async def iterate_versions(

@@ -52,7 +52,7 @@ class ReplicaSource:
             manifests = [await history.get_manifest(await history.get_version(item)) for item in versions]
             card = await asyncio.to_thread(
                 create_model_card,
-                await history.get_definition(version),
+                await history.get_definition(manifests[0].served_specification_version),
                 manifests[0],
                 manifests[1] if len(manifests) > 1 else None,
                 tags=self._view.tags.versions,

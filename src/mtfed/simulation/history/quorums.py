@@ -95,13 +95,16 @@ def _check_challenger(parent: RebuiltVersion, version: RebuiltVersion) -> Iterat
         or any(parent.head_hashes.get(task, digest) != digest for task, digest in version.head_hashes.items())
     ):
         yield f"version {version.manifest.version} changes the served model beside its challenger"
-    if version.has_challenger and not parent.has_challenger and not version.starts_challenger:
+    may_start = version.starts_challenger or version.manifest.is_migration
+    if version.has_challenger and not parent.has_challenger and not may_start:
         yield f"version {version.manifest.version} starts a challenger outside of a cycle's first round"
 
 
 def _is_kept_in_challenger(parent: RebuiltVersion, version: RebuiltVersion, task: str) -> bool:
-    """A challenger starts without heads, or as a copy of the served model."""
+    """A challenger starts without heads, or as a copy of the served model. A migration maps them."""
     hashes = version.challenger_head_hashes
+    if version.manifest.is_migration:
+        return True
     if version.starts_challenger:
         return hashes.get(task) in (None, version.head_hashes[task])
     return hashes.get(task) == parent.challenger_head_hashes.get(task)

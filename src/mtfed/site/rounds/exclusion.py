@@ -73,7 +73,8 @@ class ExclusionGuard:
         data, loaded = trainer.data, self._store.loaded
         is_current = (
             loaded
-            and self._store.definition.apply_specification(loaded.model.specification) == trainer.definition
+            and self._store.definition.apply_specification(loaded.model.in_force.specification)
+            == trainer.definition
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if data.ledger is not None:

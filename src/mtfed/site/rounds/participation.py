@@ -129,7 +129,7 @@ class Participation:
     async def _train_and_upload(self, assignment: Assignment, trainer: SiteTrainer, deadline: float) -> bool:
         loaded = self._store.loaded
         assert loaded is not None
-        layout = self._store.definition.apply_specification(loaded.model.specification).layout
+        layout = self._store.definition.apply_specification(loaded.model.in_force.specification).layout
         update_size = get_update_size(UpdateCodec.from_assignment(layout, assignment), assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
         baselines = dict(stored.tasks)

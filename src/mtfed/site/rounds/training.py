@@ -125,7 +125,7 @@ class SiteTrainer:
         with translate_errors(DeclineReason.TRAINING_ERROR):
             self._apply_survivor_weights(assignment.directive.survivor_weights)
             withheld_tasks = self.label_checker.check_labels(
-                split_model(base),
+                split_model(base.in_force),
                 output_assignment,
                 self._splitter.repeat_values(self._label_counts),
                 report_progress,
@@ -166,7 +166,7 @@ class SiteTrainer:
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base.trained,
-            incumbent=base if base.challenger else None,
+            incumbent=base if base.in_force.challenger else None,
             base_model_hash=assignment.base_model_hash,
             has_paired_noise=has_paired_noise,
             subspace=assignment.code.subspace if assignment.code else None,
@@ -191,7 +191,7 @@ class SiteTrainer:
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
-                check_trained_encoder(self.definition, base.encoder)
+                check_trained_encoder(self.definition, base.in_force.encoder)
                 self._is_encoder_checked = True
             result = self._trainer.train_round(self._splitter.split_round(inputs))
             self.label_checker.add_votes(output_assignment, result.tasks)

@@ -232,9 +232,9 @@ class VersionStore(ModelStore):
 
         def load_anchor(version: int) -> dict[str, Model]:
             model = loaded.model if version == loaded.version else self._read_model(version)
-            if model is None or model.specification != loaded.model.specification:
+            if model is None or model.in_force.specification != loaded.model.in_force.specification:
                 return {}
-            return {task: model for task in versions if versions[task] == version}
+            return {task: model.in_force for task in versions if versions[task] == version}
 
         return map(load_anchor, sorted(set(versions.values())))
 
@@ -249,7 +249,10 @@ class VersionStore(ModelStore):
 
     def _select_anchors(self, record: VersionRecord, model: Model) -> dict[str, int]:
         previous = self.installed.anchor_versions if self.installed else {}
-        if self.loaded is not None and self.loaded.model.specification != model.specification:
+        if (
+            self.loaded is not None
+            and self.loaded.model.in_force.specification != model.in_force.specification
+        ):
             # An anchor needs the model's specification, and a migration marks even the fresh heads stale.
             return dict.fromkeys(previous.keys() & record.stale_tasks & model.heads.keys(), record.version)
         has_parent = self.loaded is not None and self.loaded.version == record.version - 1
