@@ -131,6 +131,10 @@ class History:
         self.dropped_tasks ^= {task}
         self._apply_changes()
 
+    def set_quorum(self, task, quorum):
+        self.tasks[task] = replace(self.tasks[task], quorum=quorum)
+        self.federation.apply_settings(self._get_settings())
+
     def redefine_task(self, task):
         """Switch between two definitions, whose labels have different means."""
         definition = TASKS[task].definition if self.tasks[task].definition else "0" * 64

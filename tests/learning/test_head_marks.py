@@ -5,6 +5,7 @@
 
 import pytest
 
+from mtfed.learning.directive import get_state
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy, PrivacyBudget
 from tests.learning.histories import HIGH_RISK_SITES, SITE_IDS, History, run_random_history
@@ -107,3 +108,19 @@ def test_a_masked_cycle_with_budgets_at_all_sites_ends_once(tmp_path):
     history.run_until_idle()
     assert history.federation.manifest.answers and not history.federation.state.cycle.is_encoder_incomplete
     assert (history.reasons, history.get_states()) == ([CycleReason.START], CONVERGED)
+
+
+def test_an_early_promotion_replaces_no_head_by_one_that_has_just_returned(history, monkeypatch):
+    monkeypatch.setattr("mtfed.learning.early_promotion.is_clearly_ahead", bool)
+    history.run_until_idle()
+    federation = history.federation
+    federation.retraining_count += 1
+    history.set_quorum("stay", len(SITE_IDS) + 1)
+    while (
+        not federation.state.incumbent or not get_state(federation.open_round()).cycle.early_comparison_count
+    ):
+        history.run_rounds(1)
+    history.set_quorum("stay", None)
+    history.run_rounds(1)
+    assert federation.state.cycle.early_comparison_count == 1 and federation.state.has_head("stay")
+    assert federation.state.incumbent

@@ -20,6 +20,7 @@ from mtfed.learning.challenger import (
     promote_challenger,
 )
 from mtfed.learning.directive import Directive
+from mtfed.learning.fits import is_lagging
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.schedule import compute_annealed_peak
 from mtfed.learning.state import LearnerState
@@ -71,7 +72,13 @@ class EarlyPromotion:
     def apply_sums(self, state: LearnerState, sealed: SealedRound) -> tuple[Step, LearnerState]:
         gains = estimate_gains(state, sealed)
         step, state = self._training.apply_sums(state, sealed)
-        if not is_clearly_ahead(gains) or not list_replaced_tasks(sealed).issubset(step.changed_heads):
+        assert state.cycle is not None
+        if not is_clearly_ahead(gains) or not all(
+            task in step.changed_heads
+            and (task in gains or not state.get_served_record(task).fit)
+            and not is_lagging(state.get_record(task).fit, state.cycle)
+            for task in list_replaced_tasks(sealed)
+        ):
             return step, state
         promotion, state = promote_challenger(state, sealed)
         assert state.cycle is not None

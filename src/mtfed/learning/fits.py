@@ -41,7 +41,7 @@ def list_mismatches(model: LearnerState | Incumbent, sealed: SealedRound, task: 
 def follows_encoder(model: LearnerState | Incumbent, task: str) -> bool:
     """Return whether the head is finished on the encoder of `model`, or the current cycle can finish it."""
     if isinstance(model, LearnerState) and model.is_training and model.cycle:
-        return model.cycle.phase == "training" or not _is_lagging(model.get_record(task).fit, model.cycle)
+        return model.cycle.phase == "training" or not is_lagging(model.get_record(task).fit, model.cycle)
     return is_finished_on_encoder(model, task)
 
 
@@ -115,7 +115,7 @@ def record_finishing_round(fit: HeadFit, site_ids: Collection[str], *, gain: flo
 def complete_fit(fit: HeadFit, state: LearnerState) -> HeadFit:
     """Record the last finishing round. It fits only a scale and a bias, which removes no lag."""
     assert state.cycle is not None
-    return fit if _is_lagging(fit, state.cycle) else replace(fit, encoder_version=state.encoder_version)
+    return fit if is_lagging(fit, state.cycle) else replace(fit, encoder_version=state.encoder_version)
 
 
 def add_unlisted_sites(state: LearnerState, member_counts: LabelCounts) -> LearnerState:
@@ -134,7 +134,8 @@ def add_unlisted_sites(state: LearnerState, member_counts: LabelCounts) -> Learn
     return replace(complete_model(state), incumbent=state.incumbent and complete_model(state.incumbent))
 
 
-def _is_lagging(fit: HeadFit | None, cycle: Cycle) -> bool:
+def is_lagging(fit: HeadFit | None, cycle: Cycle) -> bool:
+    """Return whether the head has not yet made up for the training rounds of `cycle` that it missed."""
     if fit is None or fit.cycle_version != cycle.base_version:
         return True
     return cycle.rate_sum - fit.rate_sum > _MAXIMUM_LAG * cycle.peak_rate
