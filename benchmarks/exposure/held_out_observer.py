@@ -24,7 +24,7 @@ from mtfed.model.losses import create_task_loss
 from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms
 from mtfed.protocol.definition import Definition
 from mtfed.tasks import comparison
-from mtfed.tasks.statistics import NOISE_RATIO
+from mtfed.tasks.statistics import CONSTANT_NOISE_VARIANCE, NOISE_RATIO
 from mtfed.tasks.votes import VOTE_FIELD, VOTE_LENGTH
 
 
@@ -35,6 +35,8 @@ class _Field:
     round_index: int
     name: str
     noise_scale: float
+    constant_deviation: float
+    """Of the noise that all rounds repeat."""
     training_terms: np.ndarray
     validation_terms: np.ndarray
 
@@ -83,13 +85,23 @@ class HeldOutObserver:
     def _score_sums(self, site_id: str, fields: Sequence[_Field], *, is_validation: bool) -> np.ndarray:
         """Return the log-likelihood ratio, if the sum of the probe's other subjects is normal."""
         probe, generator = self._design.probes[site_id], np.random.default_rng(list(site_id.encode()))
-        parts = []
+        parts, constants = [], {}
         for field in fields:
             record = self._rounds[field.round_index]
             values = record.probe_statistics[site_id][self._task][field.name] / field.noise_scale
             other_variance = 1 - 1 / record.directives[self._task].noise_site_counts[self._task]
-            parts.append(values + generator.normal(0, np.sqrt(other_variance), len(values)))
-        residual, covariance = np.concatenate(parts), np.eye(sum(map(len, parts)))
+            new, constant = generator.normal(0, np.sqrt(other_variance), (2, len(values)))
+            parts.append(values + new + field.constant_deviation * constants.setdefault(field.name, constant))
+        residual, sizes = np.concatenate(parts), list(map(len, parts))
+        names = np.array(
+            [
+                f"{item.name} {index}"
+                for item, size in zip(fields, sizes, strict=True)
+                for index in range(size)
+            ]
+        )
+        deviations = np.repeat([field.constant_deviation for field in fields], sizes)
+        covariance = np.eye(len(names)) + np.outer(deviations, deviations) * (names[:, None] == names)
         groups = (
             ([field.training_terms for field in fields], probe.subject_count, len(probe.targets)),
             ([field.validation_terms for field in fields], VALIDATION_SUBJECT_COUNT, 1),
@@ -119,8 +131,9 @@ class HeldOutObserver:
         directive = record.directives[task]
         if task in directive.finishing_states:
             training, validation = (self._compute_finishing_terms(record, value) for value in (False, True))
+            variance = directive.finishing_states[task].constant_noise_variance
             for name, bound in BOUNDS.items():
-                yield _create_field(index, name, bound, training[name], validation[name])
+                yield _create_field(index, name, bound, variance, training[name], validation[name])
         if task in directive.comparison_bounds:
             incumbent, challenger = (
                 (self._loss.compute_means(self._compute_outputs(model)) - self._targets).square().numpy()
@@ -128,7 +141,9 @@ class HeldOutObserver:
             )
             differences = np.clip((incumbent - challenger) / directive.comparison_bounds[task], -1, 1)
             terms = np.power.outer(differences, [1, 2, 0]) * comparison.TERM_WEIGHTS
-            yield _create_field(index, comparison.FIELD_NAME, comparison.TERM_BOUND, 0 * terms, terms)
+            yield _create_field(
+                index, comparison.FIELD_NAME, comparison.TERM_BOUND, CONSTANT_NOISE_VARIANCE, 0 * terms, terms
+            )
 
     def _compute_outputs(self, model: Model) -> torch.Tensor:
         outputs = compute_outputs(self._encoder, model, [self._task], self._features)
@@ -165,7 +180,9 @@ class HeldOutObserver:
         return compute_finishing_terms(state, self._loss, scored)
 
 
-def _create_field(index: int, name: str, bound: float, *terms: np.ndarray) -> _Field:
+def _create_field(
+    index: int, name: str, bound: float, constant_variance: float, *terms: np.ndarray
+) -> _Field:
     training, validation = (
         part / np.maximum(np.linalg.norm(part, axis=1, keepdims=True), bound) / NOISE_RATIO for part in terms
     )
@@ -173,6 +190,7 @@ def _create_field(index: int, name: str, bound: float, *terms: np.ndarray) -> _F
         round_index=index,
         name=name,
         noise_scale=NOISE_RATIO * bound,
+        constant_deviation=np.sqrt(constant_variance),
         training_terms=training,
         validation_terms=validation,
     )

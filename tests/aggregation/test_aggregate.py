@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "db32470a3f43953e6814c7d85ef965a447dcadc6f3a4c31ef40b087cb2350b38"
+GOLDEN_MODEL_HASH = "2c8dfb1bd8ec6004f8ac24ff224c9a31a95ff4ae0a77495b432e49df2d55ea80"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

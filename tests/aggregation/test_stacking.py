@@ -5,7 +5,7 @@ import pytest
 import torch
 from scipy.special import expit
 
-from mtfed.learning.stacking import ROUND_COUNT, advance_finishing, start_finishing
+from mtfed.learning.stacking import FIELDS, ROUND_COUNT, advance_finishing, start_finishing
 from mtfed.model.losses import create_task_loss
 from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms
 from mtfed.model.training.subject_sums import sum_bounded_terms
@@ -41,11 +41,16 @@ def fit_coefficients(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, 
         "event_count": len(labels) * min(labels.var(), 0.25),
     }
     state = start_finishing(0, squared_error=labels.var(), has_path=path is not None, **options)
+    offsets = {
+        field: np.random.default_rng([seed, 2, *field.encode()]).normal(size=FIELDS[field])
+        for field in FIELDS
+    }
     for _ in range(ROUND_COUNT):
         terms, sums = [compute_finishing_terms(state, loss, part) for part in parts], {}
         for field, bound in BOUNDS.items():
             values = np.concatenate([part[field] for part in terms])
-            noise = noise_ratio * bound * generator.normal(size=values.shape[1])
+            offset = state.constant_noise_variance**0.5 * offsets[field]
+            noise = noise_ratio * bound * (generator.normal(size=values.shape[1]) + offset)
             sums[field] = sum_bounded_terms(values, np.arange(len(values)), bound) + noise
         state = advance_finishing(
             state,

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.learning import label_scale
+from mtfed.learning import label_scale, stacking
 from mtfed.protocol.learning import TaskSettings
 from mtfed.site.configuration import Policy, PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
@@ -229,3 +229,30 @@ def test_under_a_privacy_budget_every_value_derives_from_the_rounds_release(roun
 def test_the_noise_of_a_validation_report_is_twice_one_subjects_effect(rounds):
     effects = measure_effects(rounds[2:3], ["one more validation subject"])
     assert all(item.norm <= item.noise_scales[0] / 2 for item in effects if item.field in REPORT_FIELDS)
+
+
+@pytest.mark.parametrize("fields", [stacking.FIELDS, ["comparison"]], ids=["finishing", "comparison"])
+def test_the_mean_of_five_rounds_keeps_the_noise_of_one(rounds, fields):
+    item = next(
+        item
+        for item in rounds
+        if set(fields) <= item.assignment.directive.extra_fields.get("days", {}).keys()
+    )
+    item = dataclasses.replace(item, assignment=replace(item.assignment, code=None))
+    trainer = create_trainer(item.definition, SITE)
+
+    def read_sums(result):
+        return np.concatenate([terms[field].ravel() for terms in result.tasks.values() for field in fields])
+
+    exact = read_sums(run_round(trainer, item, has_noise=lambda _: False))
+    assignments = (
+        replace(
+            item.assignment,
+            round_number=number,
+            masking=replace(item.assignment.masking, round_number=number),
+        )
+        for number in range(100, 105)
+    )
+    noise = np.array([read_sums(trainer.run_round(item.model, part)) - exact for part in assignments])
+    # With new noise alone, the ratio is 1/5.
+    assert np.square(noise.mean(0)).mean() > 0.5 * noise.var(0, ddof=1).mean()

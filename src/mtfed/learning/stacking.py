@@ -26,7 +26,7 @@ from mtfed.learning.row_weights import estimate_largest_weight
 from mtfed.protocol.finishing import FinishingState, Lender, Matrix, Triple
 from mtfed.protocol.learning import TaskState
 from mtfed.tasks import TaskType
-from mtfed.tasks.statistics import Doubles, TaskStatistics
+from mtfed.tasks.statistics import CONSTANT_NOISE_VARIANCE, NOISE_RATIO, Doubles, TaskStatistics
 
 ROUND_COUNT = 5
 MINIMUM_EVIDENCE = 4.0
@@ -140,6 +140,7 @@ def start_finishing(
         mean_error_limit=1.0,
         curvature_unit=min(4 * curvature, task_type.maximum_curvature),
         lender=lender if has_path else None,
+        constant_noise_variance=CONSTANT_NOISE_VARIANCE,
     )
     return _set_limits(state, task_type, head, event_count, is_noisy=is_noisy)
 
@@ -276,7 +277,9 @@ def advance_finishing(
     matrix = measurement.get_model(0, np.eye(3))[0]
     factor = factorize_matrix(matrix / matrix[0, 0], _SCALE_RANGE[0])
     basis = invert_matrix(factor)
-    noise_scale = noise_ratio * GRADIENT_BOUND * state.error_limit * math.sqrt(gain)
+    # The running mean does not lower the constant noise of the sites without a privacy budget.
+    constant_variance = state.constant_noise_variance * subject_counts[0] / max(sum(subject_counts), 1)
+    noise_scale = noise_ratio * GRADIENT_BOUND * state.error_limit * math.sqrt(gain + constant_variance)
     variance_factor = _WEIGHTED_VARIANCE_RATIO * _estimate_variance_factor(
         count, *subject_counts, subject_variance=dispersion * mean_curvature / noise_scale / noise_scale
     )
@@ -319,6 +322,7 @@ def advance_finishing(
         ),
         basis=_convert_matrix(basis),
         error_scale=min(max(math.sqrt(dispersion * mean_curvature), _SCALE_RANGE[0]), _SCALE_RANGE[1]),
+        constant_noise_variance=_compute_constant_variance(noise_ratio),
         weight_sum=weight_sum,
         means=tuple(values.tolist()),
         evidence=min(evidence, _MAXIMUM_VALUE),
@@ -327,6 +331,12 @@ def advance_finishing(
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
     return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
+
+
+def _compute_constant_variance(noise_ratio: float) -> float:
+    """Return the variance at which the rounds' mean has as much noise as with only a quorum of sites."""
+    surplus = max(noise_ratio * noise_ratio / (NOISE_RATIO * NOISE_RATIO), 1)
+    return max((CONSTANT_NOISE_VARIANCE + 1 / ROUND_COUNT) / surplus - 1 / ROUND_COUNT, 0.0)
 
 
 def _compute_trust_odds(

@@ -61,6 +61,8 @@ class FinishingState(Struct, frozen=True, kw_only=True):
     lender: Lender | None = None
     kept_error_fraction: Fraction = 0.0
     """The bias keeps this part of the unfinished head's mean error, which may be that of absent sites."""
+    constant_noise_variance: Fraction = 0.0
+    """Of the noise that all rounds repeat, relative to that of a round's own."""
     weight_sum: NonNegative = 0.0
     means: Annotated[tuple[Finite, ...], Meta(max_length=64)] = ()
     """The running means of the rounds' measurements, and the weight of those rounds."""

@@ -9,7 +9,7 @@ import math
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import PairedGain
 from mtfed.tasks import create_task_type
-from mtfed.tasks.statistics import NOISE_RATIO, TaskStatistics
+from mtfed.tasks.statistics import CONSTANT_NOISE_VARIANCE, NOISE_RATIO, TaskStatistics
 
 FIELD_NAME = "comparison"
 TERM_WEIGHTS = (1.0, 0.5, 0.3)
@@ -35,7 +35,7 @@ def estimate_gain(
     total, square_total, count = (
         value / weight for value, weight in zip(sums[FIELD_NAME].tolist(), TERM_WEIGHTS, strict=True)
     )
-    noise_scale = NOISE_RATIO * TERM_BOUND * math.sqrt(noise_ratio)
+    noise_scale = NOISE_RATIO * TERM_BOUND * math.sqrt(noise_ratio * (1 + CONSTANT_NOISE_VARIANCE))
     if count < _MINIMUM_COUNT_RATIO * noise_scale / TERM_WEIGHTS[-1]:
         return PairedGain(value=0.0, standard_error=1.0)
     unit = compute_difference_bound(task, squared_error) / (count * squared_error)

@@ -29,6 +29,9 @@ SUBJECT_BOUND = 1.1
 """The largest norm of one subject's part of the `head` field."""
 NOISE_RATIO = 2
 """The standard deviation of a sum's noise, over the largest effect of one subject."""
+CONSTANT_NOISE_VARIANCE = 0.6
+"""A sum that rounds repeat also has noise that never changes, with up to this multiple of a round's variance.
+See journal/repeated-sums.md."""
 NOISE_SCALE = NOISE_RATIO * SUBJECT_BOUND
 """The standard deviation of the noise in each value of a task's summed `head` field."""
 CLIPPED_FACTOR = 0.5

@@ -18,7 +18,7 @@ from mtfed.model.training.subject_rows import (
 from mtfed.model.training.subject_sums import SubjectSum
 from mtfed.model.training.validation import sample_validation_subjects
 from mtfed.tasks.comparison import FIELD_NAME, TERM_BOUND, TERM_WEIGHTS
-from mtfed.tasks.statistics import Doubles
+from mtfed.tasks.statistics import CONSTANT_NOISE_VARIANCE, Doubles
 
 _MAXIMUM_SQUARED_ERROR = 1e12
 """That of an output that is not finite."""
@@ -53,6 +53,7 @@ def compute_comparison_sums(context: RoundContext) -> Iterator[SubjectSum]:
             subject_ids=subjects,
             bound=TERM_BOUND,
             spends_budget=context.reports_metrics,
+            constant_noise_variance=CONSTANT_NOISE_VARIANCE,
         )
 
 

@@ -20,14 +20,25 @@ from mtfed.model.losses import TaskLoss
 from mtfed.protocol.finishing import FinishingState
 from mtfed.tasks.statistics import Doubles
 
-BOUNDS = {
-    "validation_gradient": GRADIENT_BOUND,
-    "fold_gradient": GRADIENT_BOUND,
-    "finishing_curvature": CURVATURE_BOUND,
-    "finishing_mean": MEAN_BOUND,
-    "fold_variance": CURVATURE_BOUND,
-    "fold_lender": GRADIENT_BOUND,
+
+@dataclass(frozen=True)
+class FinishingSum:
+    bound: float
+    spends_budget: bool = True
+    """Under a privacy budget all subjects are held out, so the sums of the other subjects have no terms."""
+    is_expanded: bool = True
+    """Whether it has training subjects, whose sample stands for all. Validation subjects do not."""
+
+
+SUMS = {
+    "validation_gradient": FinishingSum(GRADIENT_BOUND, is_expanded=False),
+    "fold_gradient": FinishingSum(GRADIENT_BOUND, spends_budget=False),
+    "finishing_curvature": FinishingSum(CURVATURE_BOUND),
+    "finishing_mean": FinishingSum(MEAN_BOUND),
+    "fold_variance": FinishingSum(CURVATURE_BOUND, spends_budget=False),
+    "fold_lender": FinishingSum(GRADIENT_BOUND, spends_budget=False),
 }
+BOUNDS = {field: item.bound for field, item in SUMS.items()}
 
 
 @dataclass(frozen=True, kw_only=True)

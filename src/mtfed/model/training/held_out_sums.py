@@ -22,7 +22,7 @@ from mtfed.model.evaluation import compute_outputs, stack_heads
 from mtfed.model.linear_path import compute_path_outputs, filter_features
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
-from mtfed.model.training.finishing_terms import BOUNDS, ScoredRows, compute_finishing_terms, share_bound
+from mtfed.model.training.finishing_terms import SUMS, ScoredRows, compute_finishing_terms, share_bound
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.path_terms import get_path_bounds, sum_path_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT
@@ -106,19 +106,19 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
         terms = [compute_finishing_terms(state, loss, part[name]) for part in parts]
         if context.has_budget:
             terms = [share_bound(terms[0])]
-        for field, bound in BOUNDS.items():
-            # A validation subject stands for itself, and only they have terms in their own field.
-            factor = 1.0 if field == "validation_gradient" else factors[name]
+        for field, item in SUMS.items():
+            factor = factors[name] if item.is_expanded else 1.0
             values = np.concatenate([terms[0][field], *(part[field] / factor for part in terms[1:])])
             yield SubjectSum(
                 task=name,
                 field=field,
                 terms=values,
                 subject_ids=np.arange(len(values)),
-                bound=bound,
-                spends_budget=not field.startswith("fold_"),
+                bound=item.bound,
+                spends_budget=item.spends_budget,
                 group="finishing",
                 expansion_factor=factor,
+                constant_noise_variance=state.constant_noise_variance,
             )
 
 

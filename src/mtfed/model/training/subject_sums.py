@@ -43,6 +43,8 @@ class SubjectSum:
     rows, and a subject's are scaled down until their squared norms over their bounds add up to at most 1."""
     expansion_factor: float = 1.0
     """How many of the site's subjects each of a sample's stands for. It must not depend on the labels."""
+    constant_noise_variance: float = 0.0
+    """For a sum that rounds repeat, see `CONSTANT_NOISE_VARIANCE`. A privacy budget pays for each instead."""
 
     def sum_terms(self) -> Doubles:
         return sum_bounded_terms(self.terms, self.subject_ids, self.bound)
@@ -124,3 +126,7 @@ def store_sum(context: RoundContext, item: SubjectSum, sums: Doubles, *, noise_s
     if context.minimum_subject_count or context.has_budget:
         scales = np.full(len(values), math.sqrt(max(share**2 - noise_scale**2, 0)))
         add_noise(context, values, scales, derive_key(context.key, "sum", item.task, item.field))
+    if item.constant_noise_variance and context.minimum_subject_count and not context.has_budget:
+        # It cancels in the difference of two rounds, which therefore keep all of their own noise.
+        key = derive_key(context.secret_seed, "constant", item.task, item.field)
+        values += share * math.sqrt(item.constant_noise_variance) * draw_normal_vector(key, len(values))
