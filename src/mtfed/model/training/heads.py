@@ -40,6 +40,8 @@ class LocalTask:
     """The mean over the whole federation, or a default before the federation has measured it."""
     has_own_scale: bool = False
     """Whether `squared_error` and the bias are instead those of the site's labels."""
+    minimum_squared_error: float = 0.0
+    """A floor on `squared_error` in the encoder's rate. A site with one class has almost none of its own."""
     error_limit: float = math.inf
     noise_scale: float = 0.0
     """The standard deviation of the encoder's noise, as a weighted sum of errors over all of the steps."""
@@ -76,7 +78,9 @@ class TrainingHeads:
         self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
         self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
         self._task_losses = [task.task_loss for task in tasks]
-        self._expected_squared_errors = torch.tensor([task.squared_error for task in tasks])
+        self._expected_squared_errors = torch.tensor(
+            [max(task.squared_error, task.minimum_squared_error) for task in tasks]
+        )
         self._loss_weights = torch.tensor(
             [
                 task.loss_weight * task.task_loss.task_type.compute_loss_scale(task.squared_error)
@@ -103,8 +107,9 @@ class TrainingHeads:
     ) -> Tensor:
         """Take one step, and return the gradient of the weighted loss with respect to `embeddings`.
 
-        `subject_weights` has the weight of each row's subject, relative to the mean subject's. In the heads'
-        step none counts more than that, and no embedding more than one at the RMS distance from the mean.
+        `subject_weights` has the weight of each row's subject, relative to the mean subject's. Under an
+        `error_limit`, none counts more than that in the heads' step, and no embedding is beyond the RMS
+        distance from the mean.
         """
         weights, biases = split_head(self.heads).weights, split_head(self.heads).bias
         columns = zip(
@@ -121,12 +126,15 @@ class TrainingHeads:
         self._error_sum += float((sensitivities * centered_errors.square()).sum())
         self._expected_error_sum += float((sensitivities * self._expected_squared_errors).sum())
 
-        terms, mean = errors * row_weights / subject_weights.clamp(min=1), embeddings.mean(0)
+        terms, mean = errors * row_weights, embeddings.mean(0)
         centered = embeddings - mean
         squares = centered.square().sum(1)
-        variance = squares.clamp(max=_OUTLIER_RATIO * squares.median()).mean()
-        variance = variance.clamp(min=self._minimum_variance)
-        centered /= (squares / variance).clamp(min=1).sqrt()[:, None]
+        variance = squares.mean().clamp(min=self._minimum_variance)
+        if self._error_limits.isfinite().any():
+            variance = squares.clamp(max=_OUTLIER_RATIO * squares.median()).mean()
+            variance = variance.clamp(min=self._minimum_variance)
+            centered /= (squares / variance).clamp(min=1).sqrt()[:, None]
+            terms /= subject_weights.clamp(min=1)
         weight_steps = _WEIGHT_RATE_FACTOR * (terms * self._rates).T @ centered / variance
         weights -= weight_steps
         bias_steps = (terms.sum(0) * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
