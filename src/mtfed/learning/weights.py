@@ -148,11 +148,8 @@ def _compute_code_factor(definition: Definition, event_count: float) -> float:
     """Return the factor on the noise's variance for many codes. See journal/noise-for-many-codes.md.
 
     The noise is spread over all inputs, and an observer gains from each. The addition falls as the task's
-    weight rises, because its other events then hide a subject. Only "small" has it: no other encoder's
-    exposure has been measured, and more noise delays the convergence of "40m".
+    weight rises, because its other events then hide a subject.
     """
-    if definition.encoder != "small":
-        return 1.0
     code_count = count_primary_codes(definition.features)
     addition = max(code_count - _NOISE_CODE_OFFSET, 0) / _CODES_PER_NOISE_FACTOR
     return 1 + addition / (1 + (event_count / _compute_half_weight_count(code_count)) ** 2)
