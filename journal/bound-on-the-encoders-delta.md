@@ -25,3 +25,17 @@ Each cell is one measured cycle. The real data is PhysioNet 2019 at 12 natural s
 Most of the cost comes from the bound, and not from its noise. That trainer changes only the input layer, takes one step in a round, and has no linear path, so these rows do not separate those three causes. A trainer that clips each subject in every tensor and every step was not built.
 
 **Decision.** None is the default, because each loses many times the .005 that a rare task may lose. The last design is what a [privacy budget](differential-privacy.md) gives a site, with an account over all rounds. The known issue and its expected-failure test stay.
+
+## Why one label moved the largest sites' deltas by 44 and 62
+
+It is the difference of two random samples. Round 4 of seed 11 repeats the measurement, with four secret seeds at each site.
+
+| Subjects, positives | One label | Draws with the same row | Another seed, with the same labels | One label, with the class's subjects drawn by a key of each |
+|---|---|---|---|---|
+| Five sites with 6 to 25 positives | 1.1 to 5.9 | All | 25 to 53 | 1.1 to 3.8 |
+| 4,270 and 74 | 55 to 67 | 99.6% | 171 | 2.8 |
+| 22,132 and 77 | 67 to 75 | 99.6% | 220 | 52 |
+
+The class minimum adds 11 random positives to the batches. `Generator.choice` picks them by their position in the class, so with one positive fewer it picks others, and the two deltas differ by those rows and by all that follows from them.
+Another seed moves the delta three times as far, and the four differences at either site have no common part that they can resolve. An observer does not know the seed. Keyed draws would not change the delta's distribution, so the sampling stays as it is.
+The 52 with keyed draws is one draw, and is not explained. A site of that size draws about a tenth of its subjects, so a drawn one weighs several times as much.

@@ -67,6 +67,25 @@ The paired difference to 0.4.3 is -.002, with a standard error of .010. The whol
 - **"40m" and custom encoders** have no added noise. The observer reads neither, so a gain could not be shown, and the cost for "40m" is above.
 - A cycle after revised data still reveals as much as the first.
 
+## Every encoder has the added noise
+
+The observer now reads a hashed update: it projects each matrix's inputs and output gradients into the round's subspace. A round's neighbors have other subspaces, so an absence shows only against the statistics of all rounds.
+It also reads a head's first round, the training head's bias, and each version's step in the encoder, the heads and the linear paths, which a viewer can download.
+
+| Cohort 11, seed 0, 220 targets | All sums | A viewer |
+|---|---|---|
+| "40m" after two rounds, without the added noise | .76 | .59 |
+| With it | .71 | .59 |
+| "small" after four rounds | .70 | .66 |
+| "small" after a cycle | .76 | .61 |
+
+The controls are .53 to .57, and the standard error .02. So "40m" reveals in two rounds what "small" does in four, and the exemption is gone, also for custom encoders. Its cost for "40m" was not measured again: the run above, with noise for all tasks, lost up to .027 in one task.
+A round of "40m" took three minutes on one core, so no whole cycle was run.
+
+**Another attempt at the target of .67.** The rare task trained the encoder on only a secret, constant half of its subjects, and its head on all. No mean over rounds removes that choice.
+One cycle then gave .71 / .70 against .76 / .76, and the rare task's AUROC fell from .837 to .793. It misses the target at nine times the tolerated cost, so it is not in the tree.
+`test_the_sums_hide_the_positives_of_a_rare_task` is back as an expected failure.
+
 ## Figures that left the manual
 
 They were not measured again for release 0.5.0.
@@ -75,5 +94,6 @@ They were not measured again for release 0.5.0.
 |---|---|
 | Against `minimum_subject_count = 0`, the default protection changed the mean score of 240 sites by .000 to +.003 at round 16, on three cohorts. The task with the fewest labels lost .004, .009 and .019 | The quality benchmark's `unprotected`, with release 0.3.0 |
 | Other features of one positive among 500 subjects changed the delta by 23% of its norm, and the most extreme ones by 63% | [subject-exposure](subject-exposure.md#a-bound-on-a-subject-in-the-encoders-delta) |
+| Over two cycles, a rare task's positives had .75 / .76, and .59 / .54 from the versions' outputs. A small site's only positive had .66 / .67 without the finishing sums | The manual of release 0.5.0 |
 | Without finishing rounds, under a budget at all sites, a strong outcome's mean risk was about 3% too high | The manual at b20ce847 |
 | A mean risk that was 30% too low beside an exact site, and one that varied by 9% | [limits-of-a-budget](limits-of-a-budget.md) |

@@ -32,7 +32,7 @@ restores the deleted `test_the_terms_of_an_hourly_task_are_repeated_without_anot
 |---|---|
 | Noise on the site's own log odds | Rejected by calculation. A subject's effect is unbounded, and the other sites' shares do not cover a site without positives |
 | Each site adds the whole noise to its count of positives first | Rejected by calculation. At ten subjects, a prevalence of 2% would start near 9%, and each site at another rate |
-| **A logit of -3 and a squared error of 0.1 at every site** | The local steps and the second warm-up round reach the log odds |
+| **A logit of -3 and a squared error of 0.1 at every site** | The local steps and the second warm-up round reach the log odds. A site whose policy adds no noise still starts from its own labels |
 
 The bias's noise is added to the output at the mean embedding. The weights' noise then no longer moves that output, as it did before.
 

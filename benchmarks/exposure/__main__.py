@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from scipy.stats import norm, rankdata
 
 from benchmarks.exposure.held_out_observer import HeldOutObserver
-from benchmarks.exposure.observer import Observer, RoundScores, Scores
+from benchmarks.exposure.observer import VERSIONS, Observer, RoundScores, Scores
 from benchmarks.exposure.probes import COMMON_TASK, NON_MEMBER_COUNT, RARE_TASK, TASKS, Design, add_probes
 from benchmarks.exposure.recording import RoundRecord, record_cycles
 from benchmarks.exposure.validation_observer import ValidationObserver
@@ -125,6 +125,9 @@ def score_probes(
     if len(periods) > 1:
         periods["all cycles"] = list(range(len(rounds)))
     for task, is_validation in (*((task, False) for task in TASKS), (COMMON_TASK, True)):
+        probes = {site_id: probe for site_id, probe in design.probes.items() if probe.task == task}
+        if not probes:
+            continue
         if is_validation:
             observer = ValidationObserver(
                 definition, design, rounds, has_noise=options.minimum_subject_count > 0
@@ -134,7 +137,6 @@ def score_probes(
             with multiprocessing.get_context("fork").Pool(options.process_count) as pool:
                 round_scores = pool.map(score_round, range(len(rounds)), chunksize=1)
         held_out_observer = HeldOutObserver(definition, design, task, rounds, observer.candidates)
-        probes = {site_id: probe for site_id, probe in design.probes.items() if probe.task == task}
         for (period, indexes), (site_id, probe) in itertools.product(periods.items(), probes.items()):
             scores = held_out_observer.score_site(site_id, indexes, is_validation=is_validation)
             if is_validation:
@@ -143,14 +145,18 @@ def score_probes(
                 scores |= add_scores(site_id, (round_scores[index] for index in indexes))
             targets = probe.validation_targets if is_validation else probe.targets
             label = f"{task}{' validation' * is_validation} | {period} | absences {probe.absence_count}"
-            yield label, SiteScores(scores, np.flatnonzero(np.isin(observer.candidates, targets)))
+            target_indexes = np.flatnonzero(np.isin(observer.candidates, targets))
+            yield label, SiteScores(scores, target_indexes)
+            if not is_validation:
+                viewed = {key: values for key, values in scores.items() if key[0] == VERSIONS}
+                yield f"{label} | a viewer", SiteScores(viewed, target_indexes)
 
 
 def measure_seed(seed: int, options: argparse.Namespace) -> list[tuple[str, SiteScores]]:
     path = options.scores_directory and options.scores_directory / f"{seed}.pickle"
     if path and path.exists():
         return pickle.loads(path.read_bytes())
-    cohort = load_cohort(options.cohort, seed=seed)
+    cohort = load_cohort(options.cohort, encoder=options.encoder, seed=seed)
     sites, design = add_probes(cohort, options.probe_count, seed)
     rounds = record_rounds(cohort, sites, design, options)
     for test_scores in (cohort.score_model(record.served) for record in rounds if record.has_ended):
@@ -166,6 +172,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cohort", type=Path)
     parser.add_argument("--seed", type=int, nargs="+", default=[0], help="their targets are pooled")
+    parser.add_argument("--encoder", choices=["small", "40m"], help="by default, that of the cohort")
     parser.add_argument("--probe-count", type=int, default=24, help="for each number of absences")
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--minimum-subject-count", type=int, default=Policy().minimum_subject_count)

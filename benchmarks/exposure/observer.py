@@ -1,12 +1,13 @@
 """Scores each candidate's membership at a probe, from the sums of the training rounds.
 
 For each sum, a *filter* correlates it with the term that each candidate would add. The sum of a round that
-the probe misses is compared with those of nearby rounds.
+the probe misses is compared with those of nearby rounds. The statistics named `VERSIONS` apply the same
+filters to the difference of two versions, and so need only what a viewer can download.
 """
 
 import itertools
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -16,11 +17,13 @@ from torch.overrides import TorchFunctionMode
 
 from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
-from mtfed.codec import compute_training_encoder, get_training_head
+from mtfed.codec import compute_training_encoder, get_head, get_training_head
 from mtfed.codec.linear_paths import WEIGHT_INDEXES
-from mtfed.learning.linear_path import CENTER_ROW, FOLD_COUNT
+from mtfed.codec.subspace import reduce_layout
+from mtfed.learning.linear_path import CENTER_ROW, FOLD_COUNT, FOLD_ROWS, RESIDUAL_ROW
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.trained_tensors import HashedMatrix
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.linear_path import filter_features
 from mtfed.model.losses import create_task_loss
@@ -28,6 +31,8 @@ from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.path_terms import compute_fold_outputs
 from mtfed.protocol.definition import Definition
 from mtfed.tasks.statistics import BIAS_INPUT, create_statistics, flatten_statistics
+
+VERSIONS = "versions"
 
 _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""
@@ -72,8 +77,12 @@ class Observer:
         record, task = self._rounds[index], self._task
         if record.has_ended:
             return RoundScores(self._score_versions(index), {})
-        if task not in record.base.heads or not record.is_training:
+        if not record.is_training:
             return RoundScores({}, {})
+        step = self._read_step(index)
+        if task not in record.base.heads:  # The first round's gradients pass through the head that it trains.
+            head = step.tasks[task]["training_delta"].astype(np.float32)
+            record = replace(record, base=replace(record.base, training_heads={task: head}))
         neighbors = [
             self._rounds[index + offset]
             for offset in _NEIGHBOR_OFFSETS
@@ -86,9 +95,15 @@ class Observer:
         filters = itertools.chain(self._iterate_filters(record), self._iterate_path_filters(record))
         for (name, variant), apply_filter in filters:
             total = apply_filter(record.sums).double()
-            committed = apply_filter(record.committed_sums).double()
-            scores.common[name, f"{variant}, all rounds"] = (committed / committed.std()).numpy()
+            for key, part in (
+                ((name, f"{variant}, all rounds"), record.committed_sums),
+                ((VERSIONS, f"{name}, {variant}"), step),
+            ):
+                if (values := apply_filter(part).double()).any():
+                    scores.common[key] = (values / values.std()).numpy()
             covariates = [other.sums for other in neighbors] + predictions * name.startswith("head")
+            if name.endswith("encoder") and record.subspace.shapes:
+                covariates = []  # Each round has its own subspace. The statistics of all rounds have them.
             columns = torch.stack([torch.ones_like(total), *map(apply_filter, covariates)], dim=1)
             basis = torch.linalg.qr(columns).Q
             for site_id, part in absent.items():
@@ -96,6 +111,34 @@ class Observer:
                 residuals -= basis @ (basis.T @ residuals)
                 scores.by_site[site_id][name, variant] = (residuals / residuals.var()).numpy()
         return scores
+
+    def _read_step(self, index: int) -> Contribution:
+        """Return the change from a round's version to the next, in the form and with the sign of its sums."""
+        record, task, layout = self._rounds[index], self._task, self._encoder.layout
+        if index + 1 == len(self._rounds):
+            return Contribution(0 * record.sums.encoder, {task: np.zeros_like(record.sums.tasks[task])})
+        before, after, terms = (
+            record.base,
+            self._rounds[index + 1].base,
+            np.zeros_like(record.sums.tasks[task]),
+        )
+        terms["head"]["gradient"] = get_head(layout, before, task) - get_head(layout, after, task)
+        terms["training_delta"] = get_training_head(layout, after, task) - get_training_head(
+            layout, before, task
+        )
+        for field, rows in (("path_gradient", FOLD_ROWS), ("residual_gradient", [RESIDUAL_ROW])):
+            if field in terms.dtype.names:
+                changes = (before.linear_paths[task] - after.linear_paths[task])[rows][:, WEIGHT_INDEXES]
+                terms[field].reshape(len(changes), -1)[:, : changes.shape[1]] = changes
+        old_values = compute_training_encoder(layout, before).copy()
+        change, parts = torch.from_numpy(compute_training_encoder(layout, after) - old_values), []
+        for spec, indexes in layout.iterate_slices():
+            part = change[indexes].view(spec.shape)
+            is_hashed = spec.name in record.subspace.shapes
+            parts.append(
+                HashedMatrix(part, spec, record.subspace).project_matrix(part) if is_hashed else part
+            )
+        return Contribution(torch.cat([part.flatten() for part in parts]).numpy(), {task: terms})
 
     def _score_versions(self, index: int) -> Scores:
         """Training lowers a member's loss. An early version shows what its loss would be anyway."""
@@ -105,8 +148,8 @@ class Observer:
             for number in (4, index)
         )
         return {
-            ("versions", "output"): final,
-            ("versions", "change"): final - np.polyfit(early, final, 1)[0] * early,
+            (VERSIONS, "output"): final,
+            (VERSIONS, "change"): final - np.polyfit(early, final, 1)[0] * early,
         }
 
     def _compute_head_terms(self, record: RoundRecord, embeddings: Tensor) -> Tensor:
@@ -136,20 +179,42 @@ class Observer:
 
     def _iterate_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
         encoder, task, size = self._encoder, self._task, self._encoder.layout.head_size
-        values = torch.tensor(compute_training_encoder(encoder.layout, record.base))
-        with encoder.bind_parameters(values), torch.enable_grad():
+        values = compute_training_encoder(encoder.layout, record.base)
+        with encoder.bind_subspace(values, record.subspace), torch.enable_grad():
             with _ProductRecorder() as recorder:
                 embeddings = encoder.embed(torch.from_numpy(self._features))
             errors = self._compute_errors(record, embeddings)
-            names = [spec.name for spec in encoder.layout.tensors if spec.is_quantized]
-            inputs, outputs = zip(
-                *(recorder.products[id(encoder.parameters[name])] for name in names), strict=True
+            tensors = {
+                spec.name: tensor
+                for spec, tensor in zip(encoder.layout.tensors, encoder.trained_tensors, strict=True)
+                if spec.is_quantized
+            }
+            names, products = (
+                list(tensors),
+                [recorder.products[id(item.operand)] for item in tensors.values()],
             )
             head = torch.tensor(get_training_head(encoder.layout, record.base, task))
-            gradients = torch.autograd.grad((embeddings @ head[:-1]).sum(), outputs)
+            gradients = torch.autograd.grad((embeddings @ head[:-1]).sum(), [item[1] for item in products])
+        inputs, gradients, input_axes = zip(
+            *(
+                (tensor.project_inputs(rows.detach(), axis), tensor.project_inputs(gradient, 1 - axis), axis)
+                for tensor, (rows, _, axis), gradient in zip(
+                    tensors.values(), products, gradients, strict=True
+                )
+            ),
+            strict=True,
+        )
         embeddings, signs = embeddings.detach(), -errors.detach().sign()[: len(self.candidates), None]
         head_terms = self._compute_head_terms(record, embeddings)
-        slices = {spec.name: indexes for spec, indexes in encoder.layout.iterate_slices()}
+        slices = {
+            spec.name: indexes
+            for spec, indexes in reduce_layout(encoder.layout, record.subspace).iterate_slices()
+        }
+
+        def read_matrix(part: Contribution, name: str) -> Tensor:
+            """Return the coefficients of matrix `name`, with its inputs along the rows."""
+            matrix = torch.from_numpy(part.encoder[slices[name]]).view(tensors[name].shape)
+            return matrix.movedim(input_axes[names.index(name)], 0)
 
         def read_head(part: Contribution) -> np.ndarray:
             return np.r_[flatten_statistics(part.tasks[task]["head"]), part.tasks[task]["squared_error_sum"]]
@@ -157,11 +222,20 @@ class Observer:
         def create_filter(weights: Tensor, read: Callable[[Contribution], np.ndarray]) -> Filter:
             return lambda part: weights.double() @ torch.tensor(read(part))
 
-        def create_matrix_filter(left: Tensor, right: Tensor, indexes: slice) -> Filter:
-            return lambda part: (
-                (left @ torch.from_numpy(part.encoder[indexes]).view(left.shape[1], -1)) * right
-            ).sum(1)
+        def create_matrix_filter(left: Tensor, right: Tensor, name: str) -> Filter:
+            return lambda part: ((left @ read_matrix(part, name)) * right).sum(1)
 
+        # All candidates have a target's label, so the bias differs only by the size of their errors.
+        # tests/model/test_released_values.py compares the effect of the label itself with the noise.
+        own_errors = errors.detach()[: len(signs), None]
+        homogeneous_mean = torch.nn.functional.pad(embeddings[len(signs) :].mean(0), (0, 1), value=1)
+        yield (
+            ("training head", "bias"),
+            create_filter(
+                (own_errors.mean() - own_errors) * homogeneous_mean,
+                lambda part: part.tasks[task]["training_delta"],
+            ),
+        )
         for ridge in _RIDGES:
             variant = f"ridge {ridge}"
             gradient, others = (
@@ -179,20 +253,20 @@ class Observer:
             )
             for name, left, right in zip(names, inputs, gradients, strict=True):
                 factors = signs * self._whiten(left, ridge), self._whiten(right, ridge, is_centered=False)
-                yield ("encoder", f"{name}, {variant}"), create_matrix_filter(*factors, slices[name])
+                yield ("encoder", f"{name}, {variant}"), create_matrix_filter(*factors, name)
         for name, left, right in zip(names, inputs, gradients, strict=True):
-            delta = torch.from_numpy(record.committed_sums.encoder[slices[name]]).view(left.shape[1], -1)
+            delta = read_matrix(record.committed_sums, name)
             for ridge in _INPUT_RIDGES:
                 rows, columns = self._whiten_factors(left.detach(), right, delta, ridge)
                 yield (
                     ("whitened encoder", f"{name}, ridge {ridge}"),
-                    create_matrix_filter(signs * rows, columns, slices[name]),
+                    create_matrix_filter(signs * rows, columns, name),
                 )
             for ridge in _NOISE_RIDGES:
                 rows, columns = self._match_noise(left.detach(), right, delta, ridge)
                 yield (
                     ("noise-matched encoder", f"{name}, ridge {ridge}"),
-                    create_matrix_filter(signs * rows, columns, slices[name]),
+                    create_matrix_filter(signs * rows, columns, name),
                 )
 
     def _iterate_path_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
@@ -280,13 +354,13 @@ def _normalize_weights(weights: Tensor, rows: Tensor) -> Tensor:
 
 
 class _ProductRecorder(TorchFunctionMode):
-    """Records the input and the output of each product with a parameter, by the parameter's `id`."""
+    """Records the input, the output and the input axis of each product with a parameter, by its `id`."""
 
     def __init__(self) -> None:
-        self.products: dict[int, tuple[Tensor, Tensor]] = {}
+        self.products: dict[int, tuple[Tensor, Tensor, int]] = {}
 
     def __torch_function__(self, function, types, arguments=(), keywords=None):
         result = function(*arguments, **(keywords or {}))
-        if getattr(function, "__name__", "") in ("matmul", "addmm"):
-            self.products[id(arguments[-1])] = arguments[-2], result
+        if (name := getattr(function, "__name__", "")) in ("matmul", "addmm", "linear"):
+            self.products[id(arguments[-1])] = arguments[-2], result, int(name == "linear")
         return result

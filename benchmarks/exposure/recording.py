@@ -13,6 +13,7 @@ import numpy as np
 from benchmarks.exposure.probes import TASKS, Probe
 from mtfed.codec import Model
 from mtfed.learning.directive import get_directive
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
@@ -36,7 +37,7 @@ class Contribution:
 @dataclass(frozen=True, kw_only=True)
 class RoundRecord:
     cycle_index: int
-    is_training: bool
+    subspace: Subspace | None
     has_ended: bool
     base: Model
     served: Model
@@ -46,6 +47,10 @@ class RoundRecord:
     absent: dict[str, Contribution]
     committed_sums: Contribution
     probe_statistics: dict[str, dict[str, TaskStatistics]]
+
+    @property
+    def is_training(self) -> bool:
+        return self.subspace is not None
 
 
 def record_cycles(
@@ -66,10 +71,6 @@ def record_cycles(
         while True:
             plan = federation.open_round()
             has_ended = get_directive(plan).cycle.has_ended
-            if plan.code and plan.code.subspace.shapes:
-                raise ValueError(
-                    "the observer needs an encoder that is small enough to be sent without hashing"
-                )
             absent_sites = {
                 site_id
                 for site_id, probe in probes.items()
@@ -78,7 +79,7 @@ def record_cycles(
             payloads, contributions = _train_sites(federation, plan, process_count)
             yield RoundRecord(
                 cycle_index=cycle_index,
-                is_training=plan.code is not None,
+                subspace=plan.code and plan.code.subspace,
                 has_ended=has_ended,
                 base=federation.model.trained,
                 served=replace(federation.model, challenger=None),
