@@ -9,6 +9,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.protocol import admin_api
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.evaluation import MAXIMUM_REFUSAL_COUNT
 from mtfed.reporting.card_page import format_card_document
 from mtfed.reporting.model_card import ModelCard, create_model_card
 from mtfed.storage.files import write_atomically
@@ -47,7 +48,8 @@ def write_model_card(card: ModelCard, output_directory: Path) -> list[Path]:
 
 async def evaluate_version(client: AdminClient, version: int) -> None:
     """Have the next round evaluate the tagged `version`, and wait for its commit, also through a failover."""
-    _check_rounds_continue(await client.get_status())
+    if cause := _describe_missing_rounds(await client.get_status()):
+        raise ConfigurationError(f"an evaluation needs a round, but {cause}")
     manifest = await client.get_manifest()
     first_version = manifest.version + 1
     result = await client.execute_command(admin_api.EVALUATE, admin_api.EvaluateRequest(version=version))
@@ -57,28 +59,39 @@ async def evaluate_version(client: AdminClient, version: int) -> None:
         try:
             status = await client.get_status()
             deadline = time.monotonic() + _OUTAGE_TIMEOUT_SECONDS
+            if status.failed_evaluation_number == result.evaluation_number:
+                raise ConfigurationError(
+                    f"the evaluation of version {version} has failed, because {MAXIMUM_REFUSAL_COUNT} rounds "
+                    "that had it were refused. The rounds continue without it; see `mtfed status`"
+                )
             if status.latest.version != manifest.version:
                 manifest = await client.get_manifest(status.latest.version)
             elif current := status.current_round:
                 client.report_progress(
                     "Updates of the open round", current.receipt_count, current.member_count
                 )
-            else:
-                _check_rounds_continue(status)
+            elif cause := _describe_missing_rounds(status):
+                raise ConfigurationError(f"the request stays in force, and needs a round, but {cause}")
         except UnavailableError as error:
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"the request stays in force, but has no result yet: {error}"
                 ) from error
-    if manifest.evaluation_index.manifest_versions.get(version, 0) < first_version:
+    index = manifest.evaluation_index
+    if index.number > result.evaluation_number and index.manifest_versions.get(version, 0) < first_version:
         raise ConfigurationError(f"a request for another version has replaced that for version {version}")
-
-
-def _check_rounds_continue(status: admin_api.ClusterStatus) -> None:
-    if status.is_paused:
-        raise ConfigurationError("an evaluation needs a round, but they are paused; run `mtfed admin resume`")
-    if (last_version := status.settings.last_version) is not None and status.latest.version >= last_version:
+    evaluation = (await client.get_manifest(index.manifest_versions[version])).evaluation
+    counts = [output for outputs in evaluation.tasks.values() for output in outputs] if evaluation else []
+    if any(item.pending_site_count for item in counts) and not any(item.site_count for item in counts):
         raise ConfigurationError(
-            f"an evaluation needs a round, but last_version is {last_version}; "
-            "raise it with `mtfed admin apply`"
+            f"no site has downloaded and scored version {version} within the round. They keep their "
+            "progress, so repeat the command with --refresh, or raise round_seconds"
         )
+
+
+def _describe_missing_rounds(status: admin_api.ClusterStatus) -> str | None:
+    if status.is_paused:
+        return "they are paused; run `mtfed admin resume`"
+    if (last_version := status.settings.last_version) is not None and status.latest.version >= last_version:
+        return f"last_version is {last_version}; raise it with `mtfed admin apply`"
+    return None
