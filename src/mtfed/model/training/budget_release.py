@@ -6,6 +6,7 @@ the subject counts, which were released earlier.
 
 import dataclasses
 import math
+import timeit
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -19,18 +20,25 @@ from mtfed.codec import Vector, compute_training_encoder, split_head
 from mtfed.codec.subspace import TAIL_TENSOR
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.architectures import BuiltinEncoder
-from mtfed.model.encoders.batches import gather_features
+from mtfed.model.encoders.batches import Batch, gather_features
 from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.encoders.tail_layer import TAIL_RANK
 from mtfed.model.encoders.trained_tensors import HashedMatrix
 from mtfed.model.evaluation import stack_heads
 from mtfed.model.losses import create_task_loss
+from mtfed.model.noise import KeyedNoise, derive_key
 from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound
 from mtfed.model.training.local_round import LocalRound, RoundContext
-from mtfed.model.training.subject_rows import draw_subject_rows, iterate_blocks, map_subject_rows
+from mtfed.model.training.subject_rows import (
+    draw_subject_rows,
+    iterate_blocks,
+    map_subject_rows,
+    split_subjects,
+)
 from mtfed.model.training.subject_sums import SubjectSum, store_sum, sum_group
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
@@ -46,6 +54,8 @@ _FIRST_SUM_COST_FRACTION = 0.7
 """The same before any head exists, when the gradients set only the biases."""
 _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
+_GRADIENT_TIME_FRACTION = 0.3
+"""The part of the round's remaining time that the gradients of a custom encoder may take."""
 _TAIL_RATE_FACTOR = 10.0
 """For a block of the tail that has only signal. At 50, a common code oscillates."""
 _TAIL_BLOCK_SIZE = 16 * TAIL_RANK
@@ -134,7 +144,10 @@ class BudgetRelease:
             noisy_sums = self._release_sums(np.concatenate(parts))
         else:
             counts = self.current_counts.compute_sums(names)
-            noisy_sums = self._release_sums(np.concatenate([*parts, gradients.sum_subjects(), counts]))
+            label_count = sum(map(self.current_counts.estimate_count, names))
+            noisy_sums = self._release_sums(
+                np.concatenate([*parts, gradients.sum_subjects(label_count), counts])
+            )
             values, noisy_counts = np.split(noisy_sums.values, [-len(names)])
             self.current_counts.add_release(names, noisy_counts, noisy_sums.noise_scale)
             noisy_sums = dataclasses.replace(noisy_sums, values=values)
@@ -161,10 +174,13 @@ class _Gradients:
         self._head_factor = scale * math.sqrt(fraction) / get_joint_bound(len(names))
         self._encoder_factor = scale * math.sqrt(1 - COUNT_FRACTION - fraction)
 
-    def sum_subjects(self) -> Doubles:
+    def sum_subjects(self, label_count: float) -> Doubles:
+        """`label_count` is the sum of the tasks' subject counts, and must be free to publish."""
         context, dataset = self._context, self._context.dataset.training
         parameters = compute_training_encoder(context.encoder.layout, context.inputs.base)
-        encoder_sum = _sum_encoder_gradients(context, self._public, parameters)
+        encoder_sum = torch.zeros(_count_trained_values(context.encoder), dtype=torch.float64)
+        if self._trains_encoder:
+            _add_encoder_gradients(encoder_sum, context, self._public, parameters, label_count)
         rows = draw_subject_rows(dataset, context.directive, context.key)
         embeddings = map_subject_rows(
             context.encoder.embed, context, dataset, rows, parameters, context.encoder.layout.head_size - 1
@@ -224,8 +240,14 @@ def _count_trained_values(encoder: Encoder) -> int:
     return sum(indexes.stop - indexes.start for indexes in _list_trained_indexes(encoder))
 
 
-def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameters: Vector) -> Tensor:
-    """Return the sum of `sum_gradients` over one row of each subject and task."""
+def _add_encoder_gradients(
+    total: Tensor, context: RoundContext, public: PublicHeads, parameters: Vector, label_count: float
+) -> None:
+    """Add `sum_gradients` for one row of each subject and task.
+
+    A custom encoder needs a pass for each subject, so it gets a sample that fits the round. Neither the rate
+    nor a subject's draw depends on the data, and a subject thus still changes the sum by at most its bound.
+    """
     encoder, directive, dataset = context.encoder, context.directive, context.dataset.training
     sample = draw_subject_rows(dataset, directive, context.key, limit=1)
     row_ratios = torch.tensor(
@@ -234,10 +256,17 @@ def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameter
     # The second divisor leaves room within the bound for a stay of twice the mean length.
     weights = sample.row_counts / row_ratios / row_ratios.clamp(max=2)
     values = torch.tensor(parameters, device=encoder.device)
-    encoder_sum = torch.zeros(_count_trained_values(encoder), dtype=torch.float64)
     # Without dropout, whose masks would depend on the number of earlier subjects.
     with encoder.bind_parameters(values), torch.enable_grad():
-        for part in iterate_blocks(context, sample, 1):
+        if isinstance(encoder.module, BuiltinEncoder):
+            parts = iterate_blocks(context, sample, 1)
+        else:
+            seconds = label_count * _measure_gradient_seconds(context, public)
+            rate = _GRADIENT_TIME_FRACTION * context.inputs.assigned_seconds / max(seconds, 1e-9)
+            key = derive_key(context.key, "gradient sample")
+            draws = KeyedNoise(key, dataset.subject_ids[sample.rows]).draw_uniform()
+            parts = (part for part in split_subjects(sample, 1) if draws[part.start] < rate)
+        for part in parts:
             block = Block(
                 features=gather_features(dataset.features, sample.rows[part], encoder.device),
                 targets=sample.targets[part],
@@ -246,8 +275,21 @@ def _sum_encoder_gradients(context: RoundContext, public: PublicHeads, parameter
                     sample.subject_indexes[part] - sample.subject_indexes[part.start]
                 ),
             )
-            encoder_sum += sum_gradients(encoder, public, block)
-    return encoder_sum
+            sum_gradients(encoder, public, block, total)
+
+
+def _measure_gradient_seconds(context: RoundContext, public: PublicHeads) -> float:
+    """Return the time of one subject's gradient, on a random row. The encoder must be bound."""
+    encoder, shape = context.encoder, (1, len(public.task_losses))
+    row = create_random_rows(encoder.code_count)[:1].to(encoder.device)
+    block = Block(
+        features=Batch.from_dense(row),
+        targets=torch.zeros(shape),
+        weights=torch.ones(shape),
+        subject_indexes=torch.zeros(1, dtype=torch.long),
+    )
+    total = torch.zeros(encoder.layout.parameter_count, dtype=torch.float64)
+    return min(timeit.repeat(lambda: sum_gradients(encoder, public, block, total), number=1, repeat=2))
 
 
 def _create_coefficients(

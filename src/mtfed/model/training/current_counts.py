@@ -44,6 +44,8 @@ class CurrentCounts:
     def estimate_count(self, name: str) -> float:
         """Return the registered count, unless the releases contradict it. It reads no data."""
         registered_count, precision = self._registered_counts[name], self._precisions[name]
+        if not precision:
+            return registered_count
         count, standard_error = self._weighted_sums[name] / precision, 1 / math.sqrt(precision)
         if abs(count - registered_count) < _SIGNIFICANT_NOISE_RATIO * standard_error:
             return registered_count

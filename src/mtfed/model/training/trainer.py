@@ -92,7 +92,8 @@ class LocalTrainer:
         encoder, context = self._encoder, self._create_context(inputs)
         with encoder.report_batches(inputs.report_progress):
             if self._budget is not None:
-                return self._budget.release_round(context, _compute_sums(context))
+                with encoder.isolate_rows():
+                    return self._budget.release_round(context, _compute_sums(context))
             generator = np.random.default_rng(int.from_bytes(context.key))
             with seed_generators(int(generator.integers(2**63)), encoder.device), encoder.use_fast_kernels():
                 if inputs.subspace is None:
