@@ -42,6 +42,7 @@ from mtfed.model.training.subject_rows import (
 from mtfed.model.training.subject_sums import SubjectSum, store_sum, sum_group
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
+from mtfed.tasks.score_counts import EVALUATION_FIELD
 from mtfed.tasks.statistics import (
     Doubles,
 )
@@ -330,8 +331,13 @@ def _normalize_tail(sums: Doubles, noise_scale: float) -> Doubles:
 
 def _encode_query(inputs: LocalRound) -> bytes:
     """Return what the released sums depend on, except for what changes with the other sites' counts."""
+    fields = {  # An evaluation has its own release.
+        task: {name: length for name, length in lengths.items() if name != EVALUATION_FIELD}
+        for task, lengths in inputs.directive.extra_fields.items()
+    }
     directive = replace(
         inputs.directive,
+        extra_fields={task: lengths for task, lengths in fields.items() if lengths},
         loss_weights={task: float(weight > 0) for task, weight in inputs.directive.loss_weights.items()},
         noise_site_counts={},
         budget_only_tasks=(),
