@@ -10,7 +10,7 @@ from mtfed.cli.model import DeviceOption, EncoderOption
 from mtfed.cli.site.model import SharedOption
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.runtime.logs import configure_logging
+from mtfed.site.logs import configure_local_logging
 from mtfed.site.state import SiteState
 
 
@@ -62,7 +62,7 @@ def serve_model(
     from mtfed.site.commands.served_model import Deployment
 
     listener = Listener.from_options(listen, token_path, certificate_path)
-    configure_logging()
+    configure_local_logging()
 
     async def load_and_serve() -> None:
         source: ExportSource

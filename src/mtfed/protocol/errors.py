@@ -12,6 +12,18 @@ class MtfedError(Exception):
         """Escape the surrogates in a file name or a proxy's text that is not UTF-8, so that it encodes."""
         return str(self.args[-1] if self.args else "").encode(errors="backslashreplace").decode()
 
+    @property
+    def may_quote_data(self) -> bool:
+        """Whether the message is only for the operator's terminal, or for the caller who sent the data."""
+        return isinstance(self.__cause__, MtfedError) and self.__cause__.may_quote_data
+
+
+def describe_without_data(error: BaseException, advice: str = "") -> str:
+    """Return the text for a log or another caller. That of an unexpected error may quote any value."""
+    if isinstance(error, OSError) or (isinstance(error, MtfedError) and not error.may_quote_data):
+        return str(error) or type(error).__name__
+    return f"{type(error).__name__}, whose text may quote patient data{advice}"
+
 
 class ConfigurationError(MtfedError):
     """A configuration file, an option or the environment is invalid."""
@@ -19,6 +31,10 @@ class ConfigurationError(MtfedError):
 
 class DataError(MtfedError):
     """A dataset cannot be read. The message may name patient data and must not leave the site."""
+
+    @property
+    def may_quote_data(self) -> bool:
+        return True
 
 
 MismatchReason = Literal["missing_events", "unmapped_codes", "wrong_unit", "implausible_time"]

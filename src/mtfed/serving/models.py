@@ -17,7 +17,7 @@ from mtfed.data.patient import StoredPatient
 from mtfed.data.store.facts import TIME_TYPE
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, check_encoder_is_permitted, load_export
 from mtfed.model.inference.prediction import Predictor
-from mtfed.protocol.errors import ConfigurationError, DataError, MtfedError
+from mtfed.protocol.errors import ConfigurationError, MtfedError, describe_without_data
 from mtfed.protocol.manifest import Manifest
 from mtfed.site.activity import read_activity
 from mtfed.site.commands.deployment import deploy_announced_version
@@ -30,6 +30,7 @@ from mtfed.site.commands.served_model import (
     list_source_paths,
     resolve_served_model,
 )
+from mtfed.site.logs import configure_local_logging
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.versions.retained import AnnouncedTags, RetainedVersion
 
@@ -58,6 +59,8 @@ class ExportSource:
         self.predictor: Predictor | None = None
         self.failure: str | None = None
         """Why the last attempt to switch has failed."""
+        self._command = "`mtfed predict`"
+        """It fails like a switch, and prints the cause to the operator's terminal."""
         self._directory, self._data_directory = directory, data_directory
         self._device, self._permitted_encoder = device, permitted_encoder
         self._loaded_files: list[tuple[object, ...]] = []
@@ -77,7 +80,7 @@ class ExportSource:
                 await self.update_model()
                 self.failure, failure_count = None, 0
             except Exception as error:  # A custom encoder may raise anything.
-                message = str(error) or type(error).__name__
+                message = describe_without_data(error, f"; {self._command} shows it")
                 if message != self.failure and not isinstance(error, MtfedError | OSError):
                     _logger.exception("cannot load the next model")
                 self.failure, failure_count = message, failure_count + 1
@@ -127,7 +130,7 @@ def _try_predictor(predictor: Predictor) -> Predictor:
 
 async def _run_in_process(function: Callable[..., None], *arguments: object) -> None:
     """In a thread, a read of the site's data would hold the GIL while requests wait."""
-    executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), configure_local_logging)
     try:
         await asyncio.wrap_future(executor.submit(function, *arguments))
     finally:
@@ -159,7 +162,7 @@ class TagSource(ExportSource):
         device = state.read_configuration().resources.device
         super().__init__(get_export_directory(state, tag, deployment), device=device)
         self._state, self._tag, self._deployment = state, tag, deployment
-        self._announcement = _Announcement()
+        self._announcement, self._command = _Announcement(), f"`mtfed site export --tag {tag}`"
         self._served: ServedModel | None = None
         self._checked_files: list[tuple[object, ...]] = []
         self._misadapted_tasks: list[str] = []
@@ -239,7 +242,9 @@ class TagSource(ExportSource):
         served = resolve_served_model(self._state, export)
         configuration = served.configuration
         if not served.has_data and self._served and self._served.has_data:
-            raise DataError(f"{configuration.data_directory} has no events, so the last rules stay in force")
+            raise ConfigurationError(
+                f"{configuration.data_directory} has no events, so the last rules stay in force"
+            )
         configuration.policy.check_encoder(export.definition)
         directory = configuration.data_directory if served.has_data else None
         predictor = Predictor(served.export, device=configuration.resources.device, data_directory=directory)

@@ -3,17 +3,20 @@
 import contextlib
 import logging
 import time
+from collections.abc import Collection
 from typing import Literal
 
 from msgspec import field
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
+from mtfed.site.rounds.declines import DeclineError
 from mtfed.site.state import SiteState, StateFile, StateVersion, encode_file, read_recomputable_file
 
 UpdateResult = Literal["acknowledged", "declined", "refused"]
 
 _ROUND_COUNT = 3
+_ADVICE = "`mtfed site status` shows the cause, which may quote patient data"
 _logger = logging.getLogger(__name__)
 
 
@@ -43,15 +46,24 @@ def read_activity(state: SiteState) -> SiteActivity:
     return read_recomputable_file(state.activity_path, SiteActivity) or SiteActivity()
 
 
+def _describe_decline(error: DeclineError) -> str:
+    return f"{error.reason}: {_ADVICE if error.may_quote_data else error}"
+
+
 class ActivityRecorder:
     def __init__(self, state: SiteState) -> None:
         self._path = state.activity_path
         self._activity = read_activity(state)
 
-    def record_round(self, epoch: int, round_number: int, result: UpdateResult, detail: str) -> None:
+    def record_round(
+        self, epoch: int, round_number: int, result: UpdateResult, detail: str | DeclineError
+    ) -> None:
         level = logging.INFO if result == "acknowledged" else logging.WARNING
+        logged = detail
+        if isinstance(detail, DeclineError):
+            logged, detail = _describe_decline(detail), f"{detail.reason}: {detail}"
         _logger.log(
-            level, "round %d %s: %s", round_number, result, detail, extra={"round_number": round_number}
+            level, "round %d %s: %s", round_number, result, logged, extra={"round_number": round_number}
         )
         entry = RoundActivity(
             epoch=epoch, round_number=round_number, result=result, detail=detail, unix_time=time.time()
@@ -63,16 +75,21 @@ class ActivityRecorder:
         ]
         self._write_activity(replace(self._activity, rounds=(entry, *earlier)[:_ROUND_COUNT]))
 
-    def set_blocking_error(self, blocking_error: str | None) -> None:
-        if blocking_error != self._activity.blocking_error:
-            if blocking_error is not None:
-                _logger.error("%s", blocking_error)
+    def set_blocking_error(self, error: str | DeclineError | None) -> None:
+        if (blocking_error := None if error is None else str(error)) != self._activity.blocking_error:
+            if error is not None:
+                _logger.error("%s", _describe_decline(error) if isinstance(error, DeclineError) else error)
             self._write_activity(replace(self._activity, blocking_error=blocking_error))
 
-    def set_excluded_tasks(self, explanations: dict[str, str]) -> None:
+    def set_excluded_tasks(
+        self, explanations: dict[str, str], underivable_tasks: Collection[str] = ()
+    ) -> None:
+        """The explanation of one of `underivable_tasks` is the text of a `DataError`."""
         if explanations != self._activity.excluded_tasks:
             for task, explanation in explanations.items():
-                _logger.warning("task %s is left out: %s", task, explanation)
+                _logger.warning(
+                    "task %s is left out: %s", task, _ADVICE if task in underivable_tasks else explanation
+                )
             self._write_activity(replace(self._activity, excluded_tasks=explanations))
 
     def set_wrong_labels(self, explanations: dict[str, str]) -> None:

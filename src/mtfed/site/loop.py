@@ -159,7 +159,7 @@ class _SiteLoop:
         if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
             reason = self._trainer_failure.reason if self._trainer_failure else None
         self._client.egress.failure_reason = reason
-        description = self._progress.describe_stall() or (str(failure) if failure else None)
+        description = self._progress.describe_stall() or failure
         if (error := self._client.connection_error) is not None:
             description = f"the running site's requests fail: {error}"
         self._recorder.set_blocking_error(description)
@@ -337,12 +337,12 @@ class _SiteLoop:
         withheld_tasks = {
             task: text for task, text in withheld_tasks.items() if task in admission.label_counts
         }
-        self._recorder.set_excluded_tasks(admission.explanations | withheld_tasks)
         underivable_tasks = {
             task: admission.explanations[task]
             for task, reason in admission.reasons.items()
             if reason is ExclusionReason.UNDERIVABLE_LABELS
         }
+        self._recorder.set_excluded_tasks(admission.explanations | withheld_tasks, underivable_tasks)
         self._recorder.set_wrong_labels(underivable_tasks | withheld_tasks)
         self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
         registration = admission.registration

@@ -10,8 +10,8 @@ import typer
 from mtfed.cli.output import print_line, print_table, print_warning, show_progress
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
 from mtfed.protocol.errors import StorageError, UnavailableError
-from mtfed.runtime.logs import configure_logging
 from mtfed.site.configuration import NetworkSettings, Policy
+from mtfed.site.logs import configure_local_logging
 from mtfed.site.state import SiteState
 
 
@@ -92,7 +92,7 @@ def run_site(state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY) ->
     limit_threads(state_directory)
     from mtfed.site import loop
 
-    configure_logging()
+    configure_local_logging()
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # The state is crash-safe, so no signal waits for training.
     asyncio.run(loop.run_site(state_directory))
 

@@ -28,9 +28,13 @@ from mtfed.model.inference.explanation import explain_predictions
 from mtfed.model.inference.export import Export, select_directory_rules
 from mtfed.model.inference.input_checks import InputChecker, describe_rows
 from mtfed.model.inference.prediction_table import PredictionTable
-from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+
+
+class _InvalidOutputError(ConfigurationError, DataError):
+    """The message names a subject."""
 
 
 class Scorer:
@@ -115,7 +119,7 @@ class Scorer:
         """Return `[row_count, output_count]`, or raise if the encoder is invalid."""
         outputs = self._run_model(features, task_names, self._report_progress)
         if len(invalid_ids := subject_ids[~np.isfinite(outputs).all(axis=1)]):
-            raise ConfigurationError(
+            raise _InvalidOutputError(
                 f"the output of encoder {self._export.definition.encoder!r} is NaN or infinite for "
                 f"{len(invalid_ids):,} of {len(outputs):,} rows, such as subject_id {invalid_ids[0]}; an "
                 "encoder must also handle a row without events, whose features are all zero"

@@ -16,7 +16,6 @@ from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.site_api import Invitation
-from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.history.installations import record_installations
 from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
@@ -26,6 +25,7 @@ from mtfed.simulation.processes.shared_models import share_models
 from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
+from mtfed.site.logs import configure_local_logging
 from mtfed.site.loop import run_site
 from mtfed.site.rounds.permitted_data import PermittedData
 from mtfed.site.rounds.progress import PhaseTracker
@@ -45,7 +45,7 @@ def prepare_fork() -> None:
 
 def run_process(argument: bytes) -> None:
     site = decode(argument, SiteArguments)
-    configure_logging()
+    configure_local_logging()
     markers = decode(site.control.markers_path.read_bytes(), list[bytes])
     TrafficRecorder(site.control, markers=markers, allowed_ports=site.allowed_ports).install_hooks()
     record_installations(site.control, SiteState(site.state_directory).installed_version_path)

@@ -3,14 +3,17 @@
 import contextlib
 import logging
 from collections.abc import Iterator
+from typing import get_args
 
 from polars.exceptions import PanicException
 
-from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
+from mtfed.protocol.errors import DataMismatchError, MismatchReason, MtfedError, StorageError
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.privacy_ledger import (
     BudgetSpentError,
 )
+
+_DATA_REASONS = {DeclineReason.DATA_ERROR, DeclineReason.TRAINING_ERROR, *get_args(MismatchReason)}
 
 _logger = logging.getLogger(__name__)
 
@@ -21,6 +24,10 @@ class DeclineError(MtfedError):
     def __init__(self, reason: DeclineReason, message: str) -> None:
         super().__init__(message)
         self.reason = reason
+
+    @property
+    def may_quote_data(self) -> bool:
+        return self.reason in _DATA_REASONS or super().may_quote_data
 
 
 @contextlib.contextmanager

@@ -117,7 +117,7 @@ class Participation:
 
     async def decline_round(self, epoch: int, round_number: int, error: DeclineError) -> None:
         self.last_decline = type(error)(error.reason, str(error))  # A traceback would retain the tensors.
-        self._recorder.record_round(epoch, round_number, "declined", f"{error.reason}: {error}")
+        self._recorder.record_round(epoch, round_number, "declined", error)
         try:
             await self._client.call_endpoint(
                 site_api.DECLINE, DeclineRequest(round_number=round_number, reason=error.reason)
