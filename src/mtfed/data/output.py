@@ -12,6 +12,7 @@ from mtfed.data.store.updates import create_staging_directory
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.storage.files import synchronize_path, translate_write_errors
 from mtfed.tasks import create_task_type
 
 SITES_DIRECTORY = "sites"
@@ -29,8 +30,12 @@ def stage_output(output_directory: Path) -> Iterator[Path]:
     with create_staging_directory(output_directory) as staging_directory:
         check_empty(output_directory)
         yield staging_directory
-        for path in list(staging_directory.iterdir()):
-            path.rename(output_directory / path.name)
+        with translate_write_errors(output_directory):
+            for path in staging_directory.rglob("*"):
+                synchronize_path(path)
+            for path in list(staging_directory.iterdir()):
+                path.rename(output_directory / path.name)
+            synchronize_path(output_directory)
 
 
 def format_site_name(site_index: int) -> str:

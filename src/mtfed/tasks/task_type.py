@@ -55,6 +55,11 @@ class TaskType(ABC):
         return None
 
     @property
+    def label_unit(self) -> str | None:
+        """The unit that the labels must have, if it is known."""
+        return (self.settings.unit or None) if self.is_continuous else None
+
+    @property
     def prediction_names(self) -> tuple[str, ...]:
         """The columns of `convert_outputs`. A task with one value for each row has none."""
         return ()

@@ -62,6 +62,10 @@ class TimeToEventTask(SeveralOutputsTask):
         return is_valid
 
     @property
+    def label_unit(self) -> str:
+        return "days"
+
+    @property
     def horizons(self) -> list[float]:
         """In the labels' precision, so that a duration which equals a horizon is within it."""
         return [float(np.float32(days)) for days in self.settings.horizons_days or ()]

@@ -14,6 +14,7 @@ from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.identifiers import map_identifier, read_original_identifiers
 from mtfed.data.meds.parquet import ParquetReader, insert_footer_checksum, translate_errors
+from mtfed.data.meds.partitions import find_delta_table
 from mtfed.data.store.label_kinds import has_label_kinds
 from mtfed.data.store.shards import Shard, read_shard, write_shard
 from mtfed.data.store.updates import Update, stage_update
@@ -107,9 +108,9 @@ def _iterate_tables(directory: Path) -> Iterator[Path]:
     """Yield every Parquet file, also those that a reader skips, such as an abandoned write."""
     visited: set[Path] = set()
     for parent, directory_names, file_names in os.walk(directory, followlinks=True):
-        if "_delta_log" in directory_names:
+        if table := find_delta_table(Path(parent)):
             raise DataError(
-                f"{parent} is a Delta Lake table; delete and vacuum the rows with a Delta Lake tool"
+                f"{table} is a Delta Lake table; delete and vacuum the rows with a Delta Lake tool"
             )
         if (resolved := Path(parent).resolve()) in visited or Path(parent).name.startswith(".incomplete-"):
             directory_names.clear()

@@ -75,14 +75,12 @@ def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) ->
 
 
 def find_conflicting_units(units: Mapping[str, str], tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
-    """Return a message for each regression task that states another unit than `units`. It reads no label."""
+    """Return a message for each task whose labels have another unit than `units`. It reads no label."""
     return {
-        name: f"its labels have the unit {unit!r}, but the task has {task.unit!r}; convert the labels"
+        name: f"its labels have the unit {unit!r}, but the task has {expected!r}; convert the labels"
         for name, unit in units.items()
-        if (task := tasks.get(name))
-        and create_task_type(task).is_continuous
-        and _has_stated_units(unit, task)
-        and normalize_unit(unit) != normalize_unit(task.unit or None)
+        if name in tasks and (expected := create_task_type(tasks[name]).label_unit)
+        if normalize_unit(unit) and normalize_unit(expected) not in ("", normalize_unit(unit))
     }
 
 

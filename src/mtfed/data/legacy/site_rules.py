@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import polars as pl
 from msgspec.structs import replace
 
 from mtfed.data.inspection.findings import format_codes
@@ -35,22 +34,23 @@ def state_site_rules(directory: Path, rules_path: Path, policy: ReadPolicy) -> N
 
 def add_previous_reading(directory: Path, rules: DataRules) -> DataRules:
     """Return the rules that give an export of release 0.4.3 its scores, or raise `DataError` if none do."""
-    if list_batch_numbers(directory) == [MIGRATED_BATCH_NUMBER]:
-        return rules
     reader = MedsReader(directory, rules=rules)
+    prefix = f"the export is from a release up to 0.4.3, and its scores for {directory} would change:"
+    if _has_ignored_facts(reader):
+        raise DataError(
+            f"{prefix} that release ignored the events' result times and statuses. For its scores, list "
+            f"those columns under ignored_columns in {RULES_FILE} before they are imported or migrated. "
+            f"{_CURRENT_READING_ADVICE}"
+        )
+    if MIGRATED_BATCH_NUMBER in list_batch_numbers(directory):
+        return rules  # The migration has stored each code's reading.
     decisions, mixed_codes = _classify_codes(reader)
     if rules.stated.midnight:
         decisions, mixed_codes = StatedRules(timed_codes=decisions.timed_codes), []
-    prefix = f"the export is from a release up to 0.4.3, and its scores for {directory} would change:"
     if undecided_codes := sorted(set(mixed_codes) - {*rules.stated.date_codes, *rules.stated.time_codes}):
         raise DataError(
             f"{prefix} that release read 00:00 of {format_codes(undecided_codes)} as a date in only some "
             f"subjects. List each under date_codes or time_codes in {RULES_FILE}. {_CURRENT_READING_ADVICE}"
-        )
-    if _has_ignored_facts(reader):
-        raise DataError(
-            f"{prefix} that release ignored the events' result times and statuses. For its scores, list "
-            f"those columns under ignored_columns in {RULES_FILE}. {_CURRENT_READING_ADVICE}"
         )
     return replace(rules, stated=merge_stated_rules(rules.stated, decisions))
 
@@ -71,9 +71,9 @@ def _classify_codes(reader: MedsReader) -> tuple[StatedRules, list[str]]:
 
 
 def _has_ignored_facts(reader: MedsReader) -> bool:
-    """Decide whether a result time delays one of another tool's events, or a status excludes one."""
-    for frame in reader.iterate_stored_events() if reader.has_foreign_events() else ():
-        events = add_missing_columns(frame, STORED_SCHEMA).filter(pl.col("batch").is_null())
+    """Decide whether a result time delays an event, or a status excludes one."""
+    for frame in reader.iterate_stored_events():
+        events = add_missing_columns(frame, STORED_SCHEMA)
         is_delayed = (events["known_time"] > events["time"]).fill_null(events["known_time"].is_not_null())
         if is_delayed.any() or remove_excluded_rows(events, reader.rules).height < events.height:
             return True

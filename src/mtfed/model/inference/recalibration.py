@@ -14,6 +14,7 @@ from mtfed.model.losses import TaskLoss, create_task_loss
 from mtfed.protocol.outputs import list_output_names
 from mtfed.tasks import TaskType, create_task_type
 from mtfed.tasks.metrics import Values
+from mtfed.tasks.multiclass import MulticlassTask
 
 RECALIBRATION_SUBJECT_COUNT = 5
 """In each class. The standard error of a logit offset is about one over the count's square root."""
@@ -21,6 +22,8 @@ RECALIBRATION_SUBJECT_COUNT = 5
 _OUTPUT_LIMIT = 200.0
 """No prevalence's logit and no standardized label exceeds this."""
 _BISECTION_COUNT = 50
+_PROPORTIONAL_FIT_COUNT = 500
+_PROPORTIONAL_FIT_TOLERANCE = 1e-5
 
 
 def shift_heads(
@@ -35,11 +38,10 @@ def shift_heads(
     for task, all_outputs in task_outputs.items():
         task_type = create_task_type(export.manifest.settings.tasks[task])
         output_type = create_task_type(task_type.output_settings)
-        for name, column, all_labels in zip(
-            list_output_names(task, task_type.output_count),
-            np.atleast_2d(all_outputs.T),
-            task_type.split_labels(dataset.labels[task]),
-            strict=True,
+        names, columns = list_output_names(task, task_type.output_count), np.atleast_2d(all_outputs.T)
+        offsets, means = {}, {}
+        for index, (name, column, all_labels) in enumerate(
+            zip(names, columns, task_type.split_labels(dataset.labels[task]), strict=True)
         ):
             rows = is_usable & ~np.isnan(all_labels)
             outputs, labels, subject_ids = column[rows], all_labels[rows], dataset.subject_ids[rows]
@@ -54,16 +56,38 @@ def shift_heads(
             elif has_clipped_mean(labels, subject_ids, output_type.settings):
                 report_omission(name, "too many labels are far beyond its mean and std")
             else:
-                export = shift_head(
-                    export,
-                    name,
-                    fit_offset(create_task_loss(output_type.settings), outputs, labels),
-                    row_count=len(labels),
-                    mean_label=float(labels.mean(dtype=np.float64)),
-                    mean_prediction=float(output_type.convert_outputs(outputs).mean()),
-                )
-                fitted_names.append(name)
+                offsets[index] = fit_offset(create_task_loss(output_type.settings), outputs, labels)
+                mean_prediction = float(output_type.convert_outputs(outputs).mean())
+                means[index] = len(labels), float(labels.mean(dtype=np.float64)), mean_prediction
+        if offsets and isinstance(task_type, MulticlassTask):  # All of its outputs have the same rows.
+            frequencies = {index: mean_label for index, (_, mean_label, _) in means.items()}
+            offsets = _match_frequencies(task_type, all_outputs[rows], offsets, frequencies)
+        for index, (row_count, mean_label, mean_prediction) in means.items():
+            export = shift_head(
+                export,
+                names[index],
+                offsets[index],
+                row_count=row_count,
+                mean_label=mean_label,
+                mean_prediction=mean_prediction,
+            )
+            fitted_names.append(names[index])
     return export, fitted_names
+
+
+def _match_frequencies(
+    task_type: TaskType, outputs: Values, offsets: Mapping[int, float], frequencies: Mapping[int, float]
+) -> dict[int, float]:
+    """Return the `offsets` at which the classes' probabilities, divided by their sum, have `frequencies`."""
+    indexes, values = list(offsets), np.zeros(task_type.output_count)
+    values[indexes] = list(offsets.values())
+    for _ in range(_PROPORTIONAL_FIT_COUNT):
+        means = task_type.convert_outputs(outputs + values).mean(0)[indexes]
+        steps = np.log([frequencies[index] for index in indexes] / means)
+        values[indexes] += steps
+        if np.abs(steps).max() < _PROPORTIONAL_FIT_TOLERANCE:
+            break
+    return {index: float(values[index]) for index in indexes}
 
 
 def fit_offset(task_loss: TaskLoss, outputs: Values, labels: Values) -> float:

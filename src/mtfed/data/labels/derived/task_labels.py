@@ -49,7 +49,13 @@ class TaskLabels:
                 if not part.label_count or self._format_name(part.file_index) in self._stored_names
             }
             self.record = replace(record, data_end=stored.data_end, parts=parts)
-        self.is_outdated = self.record != stored
+        derived_names = {self._format_name(part.file_index) for part in self._stored_parts.values()}
+        if own_names := sorted(self._stored_names - derived_names):
+            self.error = DataError(
+                f"{own_names[0]} was not derived, unlike the other files of {self._prefix}; move it away, or "
+                f"delete {DEFINITION_FILE} and those files to use only the site's own labels"
+            )
+        self.is_outdated = self.record != stored and not self.error
         self._kept_keys, self._new_count = set[str](), 0
         self._new_tables: defaultdict[int, list[pl.DataFrame]] = defaultdict(list)
 

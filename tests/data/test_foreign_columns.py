@@ -1,0 +1,74 @@
+"""The further columns of another tool's events, as stored and after an append."""
+
+from datetime import timedelta
+
+import numpy as np
+import polars as pl
+import pytest
+
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
+from tests.data.samples import NOW, create_events, create_labels, load_features, state_rules, write_parquet
+from tests.support.commands import invoke_successfully
+
+FEATURES = [FeatureSpec(code="X"), FeatureSpec(code="Y")]
+TIME = NOW - timedelta(minutes=75)
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+def write_directory(directory, columns, names=("0.parquet",)):
+    """Subject 1 has one event of X and one of Y. `columns` have a value for each."""
+    events = create_events([(1, TIME, "X", None), (1, TIME, "Y", None)]).hstack(pl.DataFrame(columns))
+    for index, name in enumerate(names):
+        write_parquet(directory / "data" / name, events if len(names) == 1 else events[index])
+    write_parquet(directory / "labels/death/0.parquet", create_labels([(1, NOW, True)]))
+    return directory
+
+
+def list_present_codes(directory):
+    """Return None if the data is refused."""
+    try:
+        features = load_features(directory, FEATURES)
+    except DataError:
+        return None
+    return [spec.code for spec, channels in zip(FEATURES, features[0], strict=True) if np.any(channels)]
+
+
+@mark_known_issue("a file with time_kind has no foreign columns with the names of facts")
+@pytest.mark.parametrize(
+    ("name", "values"), [("status", ["full code", "do not resuscitate"]), ("batch", ["B12", "B13"])]
+)
+def test_an_append_keeps_the_reading_of_another_subjects_rows(tmp_path, name, values):
+    directory = write_directory(tmp_path / "meds", {name: values})
+    state_rules(directory, ignored_columns=(name,))
+    if list_present_codes(directory) != ["X", "Y"]:
+        pytest.fail("the stored rows are misread before the append")
+    (path := tmp_path / "today.csv").write_text("subject_id,time,code,numeric_value\n2,2024-01-03 09:10,X,\n")
+    invoke_successfully("data", "import", path, "--append", "--output-directory", directory)
+    assert list_present_codes(directory) == ["X", "Y"]
+
+
+@mark_known_issue("ForeignColumns omits retraction flags, and result times of type string")
+@pytest.mark.parametrize(
+    "columns",
+    [{"is_deleted": [False, True]}, {"storetime": [str(TIME), str(NOW + timedelta(hours=9))]}],
+    ids=["flag", "text_time"],
+)
+def test_a_retracted_or_later_result_is_no_feature(tmp_path, columns):
+    assert list_present_codes(write_directory(tmp_path, columns)) in (["X"], None)
+
+
+@mark_known_issue("only the columns of MEDS are read from a partition's path")
+def test_a_status_partition_excludes_its_rows(tmp_path):
+    names = [f"status={status}/0.parquet" for status in ("final", "entered-in-error")]
+    assert list_present_codes(write_directory(tmp_path, {}, names)) in (["X"], None)
+
+
+@mark_known_issue("a stated status is compared with the concatenation of all status columns")
+def test_a_stated_status_excludes_rows_that_have_two_status_columns(tmp_path):
+    write_directory(tmp_path, {"order_status": ["completed"] * 2, "result_status": ["F", "W"]})
+    state_rules(tmp_path, excluded_statuses=("W",))
+    assert list_present_codes(tmp_path) in (["X"], None)

@@ -1,0 +1,94 @@
+"""`data remove`, `data undo` and a changed status on stored events, and an index for times with offsets."""
+
+import contextlib
+from datetime import datetime, timedelta, timezone
+
+import polars as pl
+import pytest
+from deltalake import write_deltalake
+
+from mtfed.data.dataset import load_unlabelled_dataset
+from mtfed.data.meds.reader import MedsReader
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
+from tests.data.samples import create_events, read_events, subtract_hours
+from tests.support.commands import invoke_command, invoke_successfully
+from tests.support.exports import create_fhir_resources, create_patients, write_fhir_export
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+def import_lines(directory, lines, *options):
+    (path := directory / "events.csv").write_text("\n".join([*lines, ""]))
+    invoke_successfully(
+        "data", "import", path, *options, "--append", "--output-directory", directory / "meds"
+    )
+
+
+def test_an_erasure_leaves_a_linked_delta_partition_readable(tmp_path):
+    events = create_events([(subject, subtract_hours(1), "HR", 70) for subject in range(10)])
+    write_deltalake(
+        tmp_path / "lake", events.with_columns(site=pl.lit("a")).to_arrow(), partition_by=["site"]
+    )
+    (directory := tmp_path / "meds").mkdir()
+    (directory / "data").symlink_to(tmp_path / "lake/site=a")
+    with contextlib.suppress(DataError):
+        invoke_command("data", "remove", directory, "--subject", 1)
+    row_count = 0
+    with contextlib.suppress(DataError):
+        row_count = sum(map(len, MedsReader(directory).iterate_stored_events()))
+    assert row_count >= 9
+
+
+@mark_known_issue("a stored row that an append moves keeps its batch number")
+def test_an_undo_moves_a_diagnosis_back_from_the_undone_discharge(tmp_path):
+    (patient,) = create_patients(1)
+    patient.stays[0].has_sepsis, directory = True, tmp_path / "meds"
+    resources = create_fhir_resources([patient])
+    encounters = [item for item in resources if item["resourceType"] == "Encounter"]
+    ongoing = [
+        item | {"status": "in-progress", "period": {"start": item["period"]["start"]}} for item in encounters
+    ]
+
+    def import_resources(name, items):
+        export = write_fhir_export(tmp_path / name, items)
+        invoke_successfully(
+            "data", "import", "--format", "fhir", export, "--append", "--output-directory", directory
+        )
+
+    def list_diagnosis_times():
+        events = pl.read_parquet(directory / "data/*.parquet")
+        return sorted(events.filter(pl.col("code").str.starts_with("SNOMED"))["time"])
+
+    import_resources("first", [item for item in resources if item not in encounters] + ongoing)
+    expected = list_diagnosis_times()
+    import_resources("second", encounters)
+    invoke_successfully("data", "undo", directory)
+    assert list_diagnosis_times() == expected
+
+
+@mark_known_issue("_select_status stores only one of a row's statuses")
+def test_a_changed_status_applies_to_the_second_status_column(tmp_path):
+    header = "subject_id,time,code,numeric_value,order_status,result_status"
+    import_lines(tmp_path, [header, "1,2024-03-02 10:15,LACTATE,8,completed,preliminary"])
+    import_lines(
+        tmp_path, [header, "2,2024-03-02 10:15,HR,70,completed,final"], "--status", "preliminary=exclude"
+    )
+    assert read_events(tmp_path / "meds")["code"].to_list() == ["HR"]
+
+
+@mark_known_issue("imported times in UTC have no zone in their type, which TimeZoneCheck compares")
+def test_an_index_with_a_zone_fits_times_that_were_imported_with_offsets(tmp_path):
+    import_lines(tmp_path, ["subject_id,time,code,numeric_value", "1,2024-03-02T07:15:00+08:00,HR,70"])
+    time = datetime(2024, 3, 2, 9, 30, tzinfo=timezone(timedelta(hours=8)))
+    pl.DataFrame({"subject_id": [1], "prediction_time": [time]}).write_parquet(
+        path := tmp_path / "index.parquet"
+    )
+    times, features = [], [FeatureSpec(code="HR", mean=80, std=10)]
+    with contextlib.suppress(DataError):
+        times = load_unlabelled_dataset(
+            tmp_path / "meds", features=features, index_path=path
+        ).prediction_times.tolist()
+    assert times == [datetime(2024, 3, 2, 1, 30)]

@@ -1,0 +1,94 @@
+"""Wrong answers of `serve`, `evaluate --by` and `recalibrate`, and outputs that a power loss removes."""
+
+import json
+import os
+import warnings
+from datetime import timedelta
+
+import polars as pl
+import pytest
+
+import mtfed
+from mtfed.data.dataset import load_site_dataset
+from mtfed.data.labels.scale import find_misscaled_tasks
+from tests.data.samples import write_parquet
+from tests.serving.servers import list_predictions, run_server
+from tests.site.test_power_loss import FlushedDisk
+from tests.support.commands import invoke_successfully
+from tests.support.exports import create_patients
+from tests.support.models import LACTATE, MIXED_TASKS, write_cohort, write_mixed_cohort
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+def test_a_site_leaves_out_durations_that_are_stated_in_hours(mixed_export, tmp_path):
+    directory = write_mixed_cohort(tmp_path, create_patients(100))
+    path = directory / "labels/discharge/0.parquet"
+    write_parquet(path, (labels := pl.read_parquet(path)).with_columns(pl.col("float_value") * 24))
+    path.with_name("unit.txt").write_text("hours\n")
+    features, tasks = (
+        mtfed.load_model(mixed_export).export.definition.features,
+        {"discharge": MIXED_TASKS["discharge"]},
+    )
+    dataset = load_site_dataset(directory, features=features, tasks=tasks).training
+    is_converted = dataset.labels["discharge"].max() <= labels["float_value"].max() + 1
+    assert is_converted or "discharge" in find_misscaled_tasks(dataset, tasks)
+
+
+@mark_known_issue("datetime.fromisoformat takes the hour's first digit for the separator")
+async def test_a_time_without_separators_is_read_correctly_or_refused(trained_exports, tmp_path):
+    def create_request(time):
+        event = {"time": time, "code": LACTATE, "numeric_value": 4}
+        return {"prediction_time": "2024-03-02T08:00:00+08:00", "events": [event]}
+
+    async with run_server(tmp_path / "log", trained_exports[0]) as server:
+        expected = await server.score_patient(create_request("2024-03-02T10:15:00+08:00"))
+        status, answer = await server.send_request("/v1/score", create_request("20240302101500+0800"))
+    assert status == 400 or list_predictions(answer) == list_predictions(expected)
+
+
+@pytest.mark.parametrize("command", ["predict", "recalibrate"])
+def test_a_confirmed_output_survives_a_power_loss(trained_exports, tmp_path, monkeypatch, command):
+    directory, disk = write_cohort(tmp_path / "meds", create_patients(100)), FlushedDisk()
+    monkeypatch.setattr(os, "fsync", disk.flush_descriptor)
+    try:
+        invoke_successfully(command, trained_exports[0], directory, "--output-directory", tmp_path / "output")
+        disk.copy_directory(tmp_path / "output", tmp_path / "flushed")
+    finally:
+        for descriptor in disk.descriptors.values():
+            os.close(descriptor)
+    expected, flushed = (
+        {path.name for path in (tmp_path / name).glob("[!.]*")} for name in ("output", "flushed")
+    )
+    assert flushed == expected
+
+
+@mark_known_issue("Grouping pools a code with its second codes, and keeps only one kind of result")
+@pytest.mark.parametrize(
+    ("argument", "texts"), [("BP=140", ["160/90", "120/80"]), ("DIABETES", ["1", "0", "yes", "no"])]
+)
+def test_each_row_is_in_the_group_of_its_result(trained_exports, tmp_path, argument, texts):
+    directory = write_cohort(tmp_path / "meds", patients := create_patients(40))
+    lines = [
+        f"{patient.identifier},{patient.stays[0].start + timedelta(minutes=1)},{argument.partition('=')[0]},"
+        f"{texts[index % len(texts)]}"
+        for index, patient in enumerate(patients)
+    ]
+    (path := tmp_path / "events.csv").write_text(
+        "\n".join(["subject_id,time,code,numeric_value", *lines, ""])
+    )
+    invoke_successfully("data", "import", path, "--append", "--output-directory", directory)
+    result = invoke_successfully("evaluate", trained_exports[0], directory, "--by", argument, "--json")
+    groups = json.loads(result.stdout)["subgroups"][argument]["death"]
+    assert "unknown" not in groups and len(groups) > 1
+
+
+def test_a_recalibrated_multiclass_head_predicts_each_class_frequency(mixed_export, tmp_path):
+    directory = write_mixed_cohort(tmp_path / "meds", create_patients(300, seed=1), long_days=3.5)
+    with warnings.catch_warnings(action="ignore"):
+        mtfed.load_model(mixed_export).recalibrate(directory, tmp_path / "model", tasks=["class"])
+        rows = mtfed.load_model(tmp_path / "model").predict(directory, tasks=["class"])
+    means = rows.group_by("task").agg(pl.mean("prediction", "label"))
+    assert means["prediction"].to_list() == pytest.approx(means["label"].to_list(), rel=0.005)
