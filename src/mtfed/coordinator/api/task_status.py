@@ -80,6 +80,11 @@ def describe_task(
             site for site in sites if site.site_id in missing_ids and site.condition not in _REMEDIES
         ]
         advice = " ".join([advice, *list_recoveries(absent_sites)])
+    elif head.is_below_minimum and head.quorum == len(head.withheld_sites) == 1:
+        advice = (
+            f"Only {head.withheld_sites[0]} has delivered it, and the key holders reveal no single site's "
+            "update. Add a site, or have that one set `allows_unmasked_updates = true` under [policy]."
+        )
     elif absent_count and (lacks_quorum or head.is_below_minimum):
         shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"
         recoveries = list_recoveries([site for site in sites if site.site_id in missing_ids])
