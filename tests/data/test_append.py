@@ -42,7 +42,7 @@ def append_rows(tmp_path, directory):
             [tmp_path / "events.csv"],
             directory,
             labels=[LabelSource(tmp_path / "death.csv")],
-            options=ImportOptions(is_append=True, **options),
+            options=ImportOptions(is_append=True, **{"changed_results": "replace"} | options),
         )
 
     return run_import
@@ -323,8 +323,9 @@ def test_a_dated_label_is_corrected_after_the_offset_has_changed(append_rows, di
 
 
 def test_a_real_result_at_midnight_is_corrected(append_rows, directory):
-    append_rows("".join(f"1,2024-01-02 {hour:02}:00,HR,{75 if hour else 800}\n" for hour in range(24)))
-    append_rows("1,2024-01-02 00:00,HR,80")
+    lines = (f"1,2024-01-02 {hour:02}:00,HR,{75 if hour else 800}\n" for hour in range(24))
+    append_rows("".join(lines), changed_results=None)
+    append_rows("1,2024-01-02 00:00,HR,80", changed_results=None)
     assert read_values(directory) == [(1, 75)] * 23 + [(1, 80)]
 
 
@@ -562,7 +563,7 @@ def test_a_cut_label_replaces_nothing(append_rows, directory):
     with pytest.raises(DataError, match="ends in '13', but 139 is stored"):
         append_rows("", "1,2024-01-01,13")
     for text, label in (("13\n", 13), ("14", 14)):
-        append_rows("", f"1,2024-01-01,{text}")
+        append_rows("", f"1,2024-01-01,{text}", export_order="newer")
         assert read_labels(directory, "regression") == [(1, label)]
 
 
@@ -672,13 +673,14 @@ def test_a_result_at_a_literal_midnight_is_corrected_although_dated_ones_are_add
     assert read_values(directory) == [(1, 5)]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a second result of one time equals a correction"
-)
 def test_a_second_result_of_one_time_in_a_later_export_is_kept(append_rows, directory):
-    for value in (4, 5):
-        append_rows(f"1,2024-01-01 08:00,K,{value}")
-    assert read_values(directory) == [(1, 4), (1, 5)]
+    append_rows("1,2024-01-01 08:00,K,4", changed_results=None)
+    with pytest.raises(DataError, match=r"line 2 .* --changed-results replace .* --changed-results add"):
+        append_rows("1,2024-01-01 08:00,K,5", changed_results=None)
+    assert read_values(directory) == [(1, 4)]
+    append_rows("1,2024-01-01 08:00,K,5", changed_results="add")
+    append_rows("1,2024-01-01 08:00,K,6", changed_results=None)
+    assert read_values(directory) == [(1, 4), (1, 5), (1, 6)]
 
 
 @pytest.mark.xfail(
@@ -711,24 +713,21 @@ def test_a_second_result_of_a_date_that_a_database_wrote_as_midnight_needs_an_op
     assert read_values(directory) == [(1, 4), (1, 5)]
 
 
-def append_export(directory, rows, modification_time):
+def append_export(directory, rows, modification_time, **options):
     (path := directory.with_name("export.csv")).write_text(HEADER + rows)
     os.utime(path, (modification_time, modification_time))
-    import_csv([path], directory, options=ImportOptions(is_append=True))
+    import_csv([path], directory, options=ImportOptions(is_append=True, changed_results="replace", **options))
 
 
 @pytest.mark.parametrize("modification_time", [1000, 2000])
 def test_a_repeated_export_undoes_no_correction_whatever_its_modification_time(directory, modification_time):
     append_export(directory, first_rows := "1,2024-01-01 08:00,K,50,\n", modification_time)
-    append_export(directory, "1,2024-01-01 08:00,K,5,\n1,2024-01-02 08:00,K,4,\n", 1000)
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n1,2024-01-02 08:00,K,4,\n", 1000, export_order="newer")
     with contextlib.suppress(DataError):
         append_export(directory, first_rows, modification_time)
     assert read_values(directory) == [(1, 4), (1, 5)]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="it equals a newer export that was copied first"
-)
 def test_a_missed_export_with_later_events_undoes_no_correction(directory):
     append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
     with contextlib.suppress(DataError):
@@ -736,14 +735,13 @@ def test_a_missed_export_with_later_events_undoes_no_correction(directory):
     assert (1, 5) in read_values(directory)
 
 
-@pytest.mark.xfail(strict=True, reason="later events overrule an earlier modification time")
 def test_a_missed_export_does_not_undo_a_file_of_only_corrections(directory):
     append_export(directory, rows := "1,2024-01-01 08:00,K,50,\n1,2024-01-01 09:00,K,3,\n", 1000)
     append_export(directory, "1,2024-01-01 08:00,K,5,\n", 3000)
     with pytest.raises(DataError, match="--export-order older"):
         append_export(directory, rows + "1,2024-01-02 08:00,K,4,\n", 2000)
     append_export(directory, "1,2024-01-03 08:00,K,60,\n", 5000)
-    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000)
+    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000, export_order="newer")
     assert read_values(directory) == [(1, 3), (1, 5), (1, 6), (1, 7)]
 
 

@@ -333,7 +333,7 @@ def test_a_correction_without_a_known_time_keeps_the_stored_one(
     import_lines, read_events, columns, cells, value
 ):
     import_lines(f"{HEADER},storetime", f"{ROW},4,{LATER_TIME}")
-    import_lines(HEADER + columns, f"1,{TIME},X,{cells}", f"{ROW},{cells}")
+    import_lines(HEADER + columns, f"1,{TIME},X,{cells}", f"{ROW},{cells}", changed_results="replace")
     assert read_events("code", "time", "numeric_value") == [("K", LATER_TIME, value), ("X", TIME, value)]
 
 
@@ -396,7 +396,7 @@ def test_a_correction_keeps_the_omitted_specimen_and_the_unit_of_an_equal_result
     tmp_path, import_lines, value, unit
 ):
     import_lines(f"{HEADER},unit,specimen", f"{ROW},5,mg/dL,Urine")
-    import_lines(f"{HEADER},status", f"{ROW},{value},final")
+    import_lines(f"{HEADER},status", f"{ROW},{value},final", changed_results="replace")
     stored = pl.read_parquet(tmp_path / "meds/data").select("numeric_value", "unit", "modifier", "status")
     assert stored.rows() == [(value, unit, "Urine", "final")]
 

@@ -248,3 +248,9 @@ def test_the_resource_types_without_events_are_named(tmp_path):
     assert import_csv([export], tmp_path / "meds", options=OPTIONS).warnings == [
         "resources of these types give no events: 1 'Goal'"
     ]
+
+
+def test_a_directory_stays_readable_if_its_only_result_is_withdrawn(import_resources):
+    import_resources(create_observation())
+    assert import_resources(create_observation(valueQuantity=None, dataAbsentReason={})) == []
+    assert import_resources(create_observation(status="corrected")) == [(TIME, "LOINC//2160-0", 1.5)]

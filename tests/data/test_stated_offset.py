@@ -115,7 +115,9 @@ def check_random_history(tmp_path, seed, hours):
             new_labels = {key: new_labels[key] for key in new_labels if key[1] != get_midnight(key[1])}
             write_typed_shards(directory, new_events, new_labels)
         else:
-            append_rows(directory, list_rows(new_events), list_rows(new_labels), **options)
+            append_rows(
+                directory, list_rows(new_events), list_rows(new_labels), export_order="newer", **options
+            )
         if index == statement_index:
             state_offset(directory, hours)
             if not hours:  # Some zones of that offset are ahead of it in January.

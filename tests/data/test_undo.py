@@ -70,7 +70,7 @@ def append_rows(tmp_path, directory, monkeypatch):
     def run_import(events, labels="", task="death", **options):
         (tmp_path / "events.csv").write_text(HEADER + events)
         (path := tmp_path / f"{task}.csv").write_text("subject_id,prediction_time,label\n" + labels)
-        options = ImportOptions(is_append=True, **options)
+        options = ImportOptions(is_append=True, changed_results="replace", **options)
         return import_csv([tmp_path / "events.csv"], directory, labels=[LabelSource(path)], options=options)
 
     return run_import
@@ -94,7 +94,10 @@ def test_undo_restores_every_file_of_each_earlier_state(append_rows, directory, 
     states = []
     for arguments, options in (
         ((SECOND_EVENTS, SECOND_LABELS), {"mapping_path": path}),
-        (("P-1,2024-01-01 08:10,HR,50\n", "P-1,2024-01-02,4.5\n", "stay"), {"statuses": {"X": False}}),
+        (
+            ("P-1,2024-01-01 08:10,HR,50\n", "P-1,2024-01-02,4.5\n", "stay"),
+            {"statuses": {"X": False}, "export_order": "newer"},
+        ),
         ((SECOND_EVENTS,), {}),
     ):
         states.append(read_contents(directory))
@@ -255,7 +258,7 @@ def test_a_reader_never_sees_half_an_append(append_rows, directory, tmp_path):
             (f"{index},2024-01-01 08:10,HR,{value}\n", f"{index},2024-01-02,{(value - 80) / 10}\n")
             for index in range(30)
         ]
-        return append_rows(*map("".join, zip(*rows, strict=True)), task="stay")
+        return append_rows(*map("".join, zip(*rows, strict=True)), task="stay", export_order="newer")
 
     write_export(60)
     observed = []

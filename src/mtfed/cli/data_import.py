@@ -16,7 +16,8 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
-from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource, SourceFormat
+from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
+from mtfed.data.store.batches import SourceFormat
 
 
 def import_data(
@@ -91,6 +92,12 @@ def import_data(
         Literal["add", "replace"] | None,
         typer.Option(help="Whether a result with only a date adds to the stored ones of that date."),
     ] = None,
+    changed_results: Annotated[
+        Literal["add", "replace"] | None,
+        typer.Option(
+            help="Whether a row that may be a correction or a second result is added. It is stored."
+        ),
+    ] = None,
     export_order: Annotated[
         Literal["older", "newer"] | None,
         typer.Option(help="Whether the export is older than imported ones, and so corrects none of theirs."),
@@ -143,6 +150,7 @@ def import_data(
         has_literal_quotes=literal_quotes,
         similar_identifiers=similar_identifiers,
         dated_results=dated_results,
+        changed_results=changed_results,
         export_order=export_order,
         held_out_fraction=held_out_fraction,
         mapping_path=mapping,

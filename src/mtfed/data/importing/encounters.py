@@ -1,62 +1,42 @@
-"""Moving billing records to the end of their encounter, which may be in an earlier or a later export."""
+"""The time of a billing record: the end of its encounter, which may be in an earlier or a later export.
 
-from collections.abc import Sequence
+A stored record keeps its rule and its exported time, so its time follows each change of its encounter.
+"""
+
 from datetime import datetime
 
 import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.rules.calendar import is_midnight
-from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, HOSPITAL
-from mtfed.data.sources.standard.table import AFTER_START, ENCOUNTER_ID, ENCOUNTER_RULE, REPORT_CODE
-from mtfed.data.store.facts import INSTANT
-from mtfed.data.store.shards import Shard
+from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, FATAL_DISCHARGE, HOSPITAL
+from mtfed.data.sources.standard.table import AFTER_START, AT_END, REPORT_CODE
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, NO_TIME
 from mtfed.data.store.versions import KNOWN_END_TIME
 
 OPEN_TIME = datetime(9999, 1, 1)
 """The time of a row whose encounter has not ended."""
+START_CODES, _END_CODES = (list(codes) for codes in zip(*ENCOUNTER_CODES.values(), strict=True))
 
-_TIME_COLUMNS = ("local_time", "time_kind", "utc_offset_seconds")
+_TIME_COLUMNS = ("time", "local_time", "time_kind", "utc_offset_seconds")
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
-_SOURCE_COLUMNS = ("source_index", "source_line")
 _KEY = ["subject_id", ENCOUNTER_ID]
 _CODE, _TIME, _RULE, _ID = map(pl.col, ("code", "time", ENCOUNTER_RULE, ENCOUNTER_ID))
-_START_CODES, _END_CODES = (list(codes) for codes in zip(*ENCOUNTER_CODES.values(), strict=True))
+_IS_BOUNDARY = _CODE.is_in(START_CODES + _END_CODES)
+_IS_MOVED = pl.col("original_time_kind").is_not_null()
+
+IS_ENCOUNTER_EVENT = _IS_BOUNDARY | (_CODE == FATAL_DISCHARGE)
 
 
-def apply_encounter_times(
-    stored: Sequence[Shard], rows: pl.DataFrame, history: ImportHistory
-) -> pl.DataFrame:
-    """Return the new `rows` with their final times, and the `stored` ones whose encounter they end."""
-    if ENCOUNTER_RULE not in rows:
-        return rows
-    rows = _apply_report_times(rows)
-    tables = [shard.rows.drop_nulls(ENCOUNTER_ID) for shard in stored if ENCOUNTER_ID in shard.rows]
-    linked = pl.concat([rows.clear(), *tables], how="diagonal_relaxed").select(rows.columns).cast(rows.schema)
-    encounters = _list_encounters(linked.with_columns(pl.lit(None, pl.Int32).alias("source_index")), rows)
-    waiting = _assign_stays(rows.with_row_index().filter(_RULE.is_not_null()), encounters)
-    waiting = waiting.join(encounters.select(*_KEY, "start_time"), _KEY, "left", maintain_order="left")
-    is_charted = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
-    is_charted &= (pl.col("start_time") < _TIME).fill_null(True)
-    waiting = waiting.remove((_RULE == AFTER_START) & is_charted).drop("start_time")
-    # The time as exported stays the key of a row that has no other.
-    key = pl.concat_str("subject_id", "local_time", "text_value", separator="/", ignore_nulls=True)
-    waiting = waiting.with_columns(pl.coalesce("result_id", key))
-    reopened = (
-        linked.filter(time=OPEN_TIME)
-        .join(encounters.drop_nulls("end_source_index"), _KEY, "semi")
-        .join(pl.concat([rows, waiting.drop("index")]), ["subject_id", "code", "result_id"], "anti")
-        .with_columns(source_index=None, has_century=True, has_end_time=False, has_retraction_column=False)
-    )
-    delayed = _delay_rows(pl.concat([waiting, reopened], how="diagonal_relaxed"), encounters, history)
-    history.record_remark("not known until its encounter has ended", delayed.filter(time=OPEN_TIME))
-    others = rows.with_row_index().join(waiting, "index", "anti", maintain_order="left")
-    others = others.with_columns(pl.when(_CODE.is_in(_START_CODES + _END_CODES)).then(_ID))
-    result = pl.concat([others, delayed.select(others.columns)], how="vertical_relaxed")
-    return result.sort("index", maintain_order=True).drop("index", ENCOUNTER_RULE)
+def has_generated_id() -> pl.Expr:
+    """Select the billing records whose `result_id` is their exported time, because they had none."""
+    prefix = pl.col("result_id").str.split("/").list.first()
+    return (_RULE.is_not_null() & (prefix == pl.col("subject_id").cast(pl.String))).fill_null(False)
 
 
-def _apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
+def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:
+    """Apply the times of an import's reports, and clear each `ENCOUNTER_ID` that no rule needs."""
+    rows = rows.with_columns(pl.when(_IS_BOUNDARY | _RULE.is_not_null()).then(_ID))
     if not (reports := rows.filter(code=REPORT_CODE)).height:
         return rows
     key = ["subject_id", "result_id"]
@@ -68,29 +48,101 @@ def _apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     ).drop("^.*_right$")
 
 
-def _list_encounters(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
+def complete_earlier_rows(stored: pl.DataFrame) -> pl.DataFrame:
+    """Release 0.5.0 stored neither the rule of a billing record, nor the exported time of a moved one."""
+    is_earlier = _ID.is_not_null() & _RULE.is_null() & ~_IS_BOUNDARY
+    if not (stored[ENCOUNTER_ID].count() and stored.select(is_earlier.any()).item()):
+        return stored
+    end_time = pl.when(_CODE.is_in(_END_CODES)).then(_TIME).max().over(_KEY)
+    is_moved = is_earlier & (end_time.is_null() | (end_time == _TIME) | (_TIME == OPEN_TIME))
+    return stored.with_columns(
+        pl.coalesce(_RULE, pl.when(is_earlier).then(pl.lit(AT_END))),
+        pl.coalesce("original_time_kind", pl.when(is_moved).then(pl.lit(NO_TIME))),
+    )
+
+
+def restore_exported_rows(rows: pl.DataFrame) -> pl.DataFrame:
+    """Give the stored billing records among `rows` the time and the `result_id` that their export had."""
+    if not rows[ENCOUNTER_RULE].count():
+        return rows
+    has_time = pl.col("original_time_kind").ne_missing(NO_TIME)
+    return rows.with_columns(
+        *(pl.when(_IS_MOVED).then(f"original_{name}").otherwise(name).alias(name) for name in _TIME_COLUMNS),
+        *(pl.when(False).then(f"original_{name}") for name in _TIME_COLUMNS),
+        pl.when(~(has_generated_id() & has_time)).then("result_id"),
+    )
+
+
+def apply_encounter_times(
+    stored: pl.DataFrame, removed: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory
+) -> tuple[pl.DataFrame, pl.Series, pl.DataFrame]:
+    """Return `stored` and `rows` with their final times, and the `stored_index` of each row that has moved.
+
+    `removed` has the rows that the export removes, which `stored` lacks.
+    """
+    if not (rows[ENCOUNTER_ID].count() or rows[ENCOUNTER_RULE].count() or removed[ENCOUNTER_ID].count()):
+        return stored, stored["stored_index"].clear(), rows
+    boundaries = stored.filter(_IS_BOUNDARY).drop_nulls(ENCOUNTER_ID)
+    rows = _translate_visit_ids(boundaries, rows)
+    changes = pl.concat(table.filter(_IS_BOUNDARY).select("subject_id") for table in (rows, removed))
+    encounters = _list_encounters(boundaries, rows)
+    rows = _delay_rows(rows, encounters)
+    history.record_remark("not known until its encounter has ended", rows.filter(_IS_MOVED, time=OPEN_TIME))
+    dependents = stored.drop_nulls(ENCOUNTER_RULE).join(changes, "subject_id", "semi")
+    moved = _delay_rows(restore_exported_rows(dependents), encounters).join(
+        dependents, ["stored_index", "time", "result_id"], "anti", nulls_equal=True
+    )
+    unmoved = stored.join(moved, "stored_index", "anti", maintain_order="left") if moved.height else stored
+    return pl.concat([unmoved, moved]), moved["stored_index"], rows
+
+
+def _translate_visit_ids(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
+    """An OMOP export may number its visits anew. A visit keeps the first identifier of its `result_id`."""
+    visit_key, exported_id = ["subject_id", "result_id"], _ID.str.split("/").list.first()
+    old, new = (
+        table.filter(_CODE.is_in(START_CODES))
+        .drop_nulls(ENCOUNTER_ID)
+        .sort("time")
+        .select(*_KEY, "result_id")
+        for table in (boundaries, rows)
+    )
+    old = old.select(*visit_key, exported_id, stored_id=_ID)
+    repeated = new.join(old.drop(ENCOUNTER_ID), visit_key, maintain_order="left_right")
+    colliding = new.join(old, _KEY, "semi").with_columns(
+        stored_id=pl.concat_str(_ID, "result_id", separator="/")
+    )
+    # By priority. A row without its visit refers to the last stored visit that had its identifier.
+    tables = [new.join(old, new.columns), repeated, colliding, new.with_columns(stored_id=_ID), old.reverse()]
+    ids = pl.concat(table.select(*_KEY, "stored_id") for table in tables).unique(_KEY, keep="first")
+    rows = rows.join(ids, _KEY, "left", maintain_order="left")
+    return rows.with_columns(pl.coalesce("stored_id", _ID).alias(ENCOUNTER_ID)).drop("stored_id")
+
+
+def _list_encounters(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
     """Return each encounter's `start_time` and `is_stay`, and the columns of its end event as `end_*`."""
-    events = pl.concat(table.filter(_CODE.is_in(_START_CODES + _END_CODES)) for table in (stored, rows))
+    events = pl.concat(
+        table.filter(_IS_BOUNDARY).drop_nulls(ENCOUNTER_ID).select(*_KEY, "code", *_TIME_COLUMNS)
+        for table in (boundaries, rows)
+    )
     starts = (
-        events.filter(_CODE.is_in(_START_CODES))
+        events.filter(_CODE.is_in(START_CODES))
         .group_by(_KEY)
         .agg(start_time=_TIME.last(), is_stay=_CODE.eq(ENCOUNTER_CODES[HOSPITAL][0]).any())
     )
     ends = events.filter(_CODE.is_in(_END_CODES)).unique(_KEY, keep="last")
-    ends = ends.select(*_KEY, pl.col("time", *_TIME_COLUMNS, *_SOURCE_COLUMNS).name.prefix("end_"))
-    return starts.join(ends, _KEY, "left")
+    return starts.join(ends.select(*_KEY, pl.col(_TIME_COLUMNS).name.prefix("end_")), _KEY, "left")
 
 
 def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
     """Give a row without an encounter the last stay that has begun by its day, unless that has ended."""
     stays = encounters.filter("is_stay").select(
-        "subject_id", "end_time", stay_id=_ID, start_day=pl.col("start_time").dt.truncate("1d")
+        "subject_id", "start_time", "end_time", stay_id=_ID, start_day=pl.col("start_time").dt.truncate("1d")
     )
     assigned = (
         rows.filter(_ID.is_null(), _TIME.is_not_null())
         .sort("time")
         .join_asof(
-            stays.sort("start_day", "stay_id"),
+            stays.drop_nulls("start_day").sort("start_time", "stay_id"),
             left_on="time",
             right_on="start_day",
             by="subject_id",
@@ -102,21 +154,31 @@ def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
     return pl.concat([rows, assigned.select(rows.columns)]).drop_nulls(ENCOUNTER_ID)
 
 
-def _delay_rows(rows: pl.DataFrame, encounters: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:
-    """Move `rows` to their encounter's end. A known file's row gets the end's source, which is new."""
-    rows = rows.join(encounters, _KEY, "left", maintain_order="left")
-    end = {
-        "time": pl.col("end_time").fill_null(OPEN_TIME),
-        "local_time": pl.col("end_local_time").fill_null(OPEN_TIME),
-        "time_kind": pl.col("end_time_kind").fill_null(INSTANT),
-        "utc_offset_seconds": pl.col("end_utc_offset_seconds"),
-    }
-    is_moved = ((end["time"] > _TIME) | (_TIME == OPEN_TIME)).fill_null(True)
-    has_new_source = history.is_known().fill_null(True) & pl.col("end_source_index").is_not_null()
-    return rows.with_columns(
-        *(pl.when(is_moved).then(value).otherwise(name).alias(name) for name, value in end.items()),
-        *(
-            pl.when(has_new_source).then(f"end_{name}").otherwise(name).alias(name)
-            for name in _SOURCE_COLUMNS
-        ),
+def _delay_rows(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
+    """Move those of the exported `rows` that wait for their encounter's end."""
+    rows = rows.with_row_index()
+    linked = _assign_stays(
+        rows.drop_nulls(ENCOUNTER_RULE).select("index", *_KEY, _RULE, *_TIME_COLUMNS), encounters
+    )
+    is_charted = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
+    is_charted &= (pl.col("start_time") < _TIME).fill_null(True)
+    waiting = linked.join(encounters, _KEY, "left").remove((_RULE == AFTER_START) & is_charted)
+    ends = waiting.select(
+        "index",
+        "end_utc_offset_seconds",
+        pl.col("end_time", "end_local_time").fill_null(OPEN_TIME),
+        pl.col("end_time_kind").fill_null(INSTANT),
+    )
+    is_waiting = pl.col("end_time").is_not_null()
+    is_moved = is_waiting & (pl.col("end_time") > _TIME).fill_null(True)
+    # The time as exported stays the key of a row that has no other.
+    key = pl.concat_str("subject_id", "local_time", "text_value", separator="/", ignore_nulls=True)
+    return (
+        rows.join(ends, "index", "left", maintain_order="left")
+        .with_columns(
+            *(pl.when(is_moved).then(f"end_{name}").otherwise(name).alias(name) for name in _TIME_COLUMNS),
+            *(pl.when(is_moved).then(name).alias(f"original_{name}") for name in _TIME_COLUMNS),
+            pl.coalesce("result_id", pl.when(is_waiting).then(key)),
+        )
+        .drop(ends.columns)
     )

@@ -14,13 +14,15 @@ from mtfed.data.rules.result_words import is_result_word
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.rules.zones import HospitalZones, compute_offsets
 from mtfed.data.sources.cells import parse_result
-from mtfed.data.store.facts import DATE, EVENT_FACTS, EXACT, INSTANT, OFFSET, TIME_TYPE
-from mtfed.data.store.shards import Shard
+from mtfed.data.store.facts import DATE, EVENT_FACTS, EXACT, INSTANT, OFFSET, SOURCE_FACTS, TIME_TYPE
+from mtfed.data.store.shards import Shard, select_batch
 from mtfed.data.store.statuses import list_excluded_statuses, normalize_status
-from mtfed.data.store.versions import VERSIONS_COLUMN, has_versions
+from mtfed.data.store.versions import VERSION_SCHEMA, VERSIONS_COLUMN, has_versions, list_versions
 from mtfed.data.vocabulary import normalize_spelling
 
 _COMPARED_SCHEMA = pl.Schema({**EVENT_FACTS, "time": TIME_TYPE, "batch": pl.Int32()})
+STATE_SCHEMA = pl.Schema({**_COMPARED_SCHEMA, **SOURCE_FACTS})
+_ORIGIN_COLUMNS = ("batch", "source_index", "source_line")
 _PLAIN_NUMBER = r"^-?(?:0|[1-9]\d{0,6})(?:\.\d+)?$"
 """Another tool may store such a number as text. A leading zero or more digits make it an identifier."""
 _CODE, _TIME, _KIND = pl.col("code"), pl.col("time"), pl.col("time_kind")
@@ -45,6 +47,16 @@ def convert_rows(rows: pl.DataFrame, zone: str | None = None) -> pl.DataFrame:
     return rows.with_columns(pl.col("code", "text_value").str.strip_chars(), _NUMBER.fill_nan(None))
 
 
+def hash_facts(rows: pl.DataFrame) -> pl.Series:
+    """Hash what each row and its versions state, whichever import has stored them."""
+    names = [name for name in _COMPARED_SCHEMA if name not in _ORIGIN_COLUMNS]
+    versions = list_versions(rows.select("^previous_versions$", pl.row_index("row")), "row")
+    version_hash = pl.struct(name for name in VERSION_SCHEMA if name not in _ORIGIN_COLUMNS).hash()
+    sums = versions.group_by("row").agg(versions=version_hash.bitwise_xor())
+    facts = rows.select(names).with_row_index("row").join(sums, "row", "left", maintain_order="left")
+    return facts.drop("row").hash_rows()
+
+
 def _convert_times(times: pl.Series) -> pl.Series:
     return times.cast(TIME_TYPE).clip(*TIME_RANGE)
 
@@ -57,12 +69,20 @@ class EventDescriber:
     modifier_columns: Sequence[str]
 
     def convert_shards(self, shards: Sequence[Shard]) -> pl.DataFrame:
-        """Like `convert_rows`, with the versions and what the reader takes from another tool's columns."""
-        ignored_names, tables = self.rules.stated.ignored_columns, [_COMPARED_SCHEMA.to_frame()]
+        """Return `STATE_SCHEMA` and the versions, with what the reader takes from another tool's columns."""
+        ignored_names, tables = self.rules.stated.ignored_columns, [STATE_SCHEMA.to_frame()]
         modifier_names = [name for name in self.modifier_columns if name not in ignored_names]
         for shard in (shard for shard in shards if shard.rows.height):
             columns = ForeignColumns(shard.column_types, modifier_names, ignored_names)
             rows = columns.add_facts(convert_rows(shard.rows, shard.zone), shard.rows, _convert_times)
+            if "batch" in shard.rows:  # Another tool's column may have the name of a fact.
+                batch = select_batch(shard.rows.columns)
+                facts = (
+                    pl.when(batch.is_not_null()).then(pl.col(name).cast(kind, strict=False))
+                    for name, kind in SOURCE_FACTS.items()
+                    if name in shard.rows
+                )
+                rows = rows.with_columns(shard.rows.select(pl.col("subject_id"), batch, *facts))
             tables.append(
                 rows.with_columns(shard.rows[VERSIONS_COLUMN]) if has_versions(shard.rows) else rows
             )

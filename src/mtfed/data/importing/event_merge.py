@@ -5,19 +5,17 @@ Rows with one `_GROUP_KEY` form a group. A stored group and a new one are linked
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
 
 import polars as pl
 
-from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
-from mtfed.data.importing.history import MISSED_REMARK, ImportHistory
+from mtfed.data.importing.history import KNOWN_REMARK, ImportHistory
 from mtfed.data.importing.result_ids import SERIES_KEY, check_result_ids, remove_superseded_rows
+from mtfed.data.importing.second_results import select_second_results
 from mtfed.data.importing.versions import insert_late_versions, keep_replaced_versions
 from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
 from mtfed.data.store.facts import subtract_offset
-from mtfed.data.store.shards import Shard
 from mtfed.data.store.statuses import RETRACTED_STATUS
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.data.vocabulary import normalize_spelling
@@ -36,17 +34,17 @@ _REPEAT, _SAME_DATE, _SAME_KEY = range(3)
 
 
 class EventMerger:
-    def __init__(self, describer: EventDescriber, history: ImportHistory, dated_results: str | None) -> None:
-        self._describer, self._history, self._dated_results = describer, history, dated_results
+    """It takes the rows of `history.batch` for those of the newest export."""
 
-    def merge_rows(self, stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
-        rows = correct_births(stored, rows, self._describer.mapping, self._history).drop("has_century")
+    def __init__(self, describer: EventDescriber, history: ImportHistory) -> None:
+        self._describer, self._history, self._dated_results = describer, history, history.batch.dated_results
+
+    def merge_rows(self, stored_rows: pl.DataFrame, rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
+        """Return the indexes of the replaced `stored_rows`, and the rows to add."""
         rows = remove_superseded_rows(rows, self._describer.rules.stated)
-        flags, rows = rows.select(_SOURCE_FLAGS).with_row_index(), rows.drop(_SOURCE_FLAGS)
-        if not any(shard.rows.height for shard in stored):
-            self._history.observe_other_rows()
+        if not (stored_rows.height and rows.height):
             return pl.Series(dtype=pl.get_index_type()), rows
-        stored_rows = self._describer.convert_shards(stored)
+        flags = rows.select(_SOURCE_FLAGS).with_row_index()
         events = self._adopt_spellings(self._describer.describe_events(stored_rows, rows))
         check_result_ids(events, self._history)
         events = events.join(events.filter("is_new").select(SERIES_KEY), SERIES_KEY, "semi")
@@ -63,16 +61,12 @@ class EventMerger:
             is_repeated=_is_paired(pairs.filter("is_repeat"), "index_new"),
             is_equal=_is_paired(pairs, "index_new"),
             is_consistent=_is_paired(pairs.filter("is_consistent"), "index_new"),
-            is_known=self._history.is_known(),
+            is_known=self._history.is_migrated(),
         )
-        links = links.filter(pl.col("level") > _REPEAT)
-        is_linked = pl.col("group").is_in(links["group_new"].implode())
-        if new.select((pl.col("is_repeated") | ~is_linked).any()).item():
-            self._history.observe_other_rows()
+        links = self._separate_second_results(old, new, links.filter(pl.col("level") > _REPEAT))
         skipped, earlier = self._select_skipped_rows(old, new, links)
         late_versions = _pair_rows(old, earlier, links)
         new = new.join(skipped, "index", "anti")
-        new = new.join(self._select_missed_rows(old, new, links), "index", "anti")
         active = new.remove("is_known", "is_repeated")
         pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
         self._check_dated_results(old, active, links)
@@ -167,57 +161,50 @@ class EventMerger:
         groups = links.join(old.filter(_HAS_CONTENT), "group", "semi").select(group="group_new")
         candidates = new.filter(is_repeated=False).join(groups, "group", "semi")
         outdated = candidates.filter("is_known", is_consistent=False)
-        self._history.record_remark(
-            "skipped: a later import has corrected this row of a known file", outdated
-        )
+        self._history.record_remark(KNOWN_REMARK, outdated)
         births = candidates.filter("is_birth", ~pl.col("has_value") | is_epoch(pl.col("time")))
         self._history.record_remark("skipped: placeholder date beside a stored birth", births)
         stored = (
             old.filter(_HAS_CONTENT, is_repeated=False)
             .group_by("group")
-            .agg(stored_time=_KNOWN_TIME.max(), is_retracted=pl.col("is_excluded").any())
+            .agg(
+                stored_time=_KNOWN_TIME.max(),
+                is_retracted=pl.col("is_excluded").any(),
+                batch=pl.last("batch"),
+                stored_source_index=pl.last("source_index"),
+            )
         )
-        stored = (
-            links.filter(level=_SAME_KEY)
-            .join(stored, "group")
-            .select("stored_time", "is_retracted", group="group_new")
-        )
+        stored = links.filter(level=_SAME_KEY).select("group", "group_new").join(stored, "group")
         earlier = (
-            candidates.join(stored, "group")
+            candidates.drop("batch")
+            .join(stored.drop("group").rename({"group_new": "group"}), "group")
             .filter(
                 pl.col("stored_time") > KNOWN_END_TIME,
                 ~pl.col("has_end_time"),  # A correction may move the end to an earlier time.
-                ~pl.col("is_excluded"),
-                ~pl.col("is_equal") | pl.col("is_retracted"),
                 ~pl.col("is_known"),
             )
-            .unique("index")
         )
+        # A retraction or a repeat from a file with other columns may have another kind of result time.
+        is_other_result = ~pl.col("is_excluded") & (~pl.col("is_equal") | pl.col("is_retracted"))
+        earlier = earlier.filter(is_other_result | self._history.has_same_columns(earlier)).unique("index")
         self._history.record_remark("the stored result has a later known_time, and stays", earlier)
         return pl.concat(rows.select("index") for rows in (outdated, births, earlier)), earlier
 
-    def _select_missed_rows(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
-        """Select the rows of a missed export that no `known_time` orders after the stored ones."""
-        stored = old.filter(_HAS_CONTENT, is_repeated=False).select(
-            "group", "batch", stored_source_index="source_index", stored_time=KNOWN_END_TIME
-        )
-        stored = links.filter(level=_SAME_KEY).join(stored.unique(), "group")
-        changes = (
-            new.filter(_HAS_CONTENT, is_repeated=False, is_consistent=False, is_known=False)
-            .select("index", "code", "source_index", "source_line", time=_KNOWN_TIME, group_new="group")
-            .join(stored, "group_new")
-            .remove(pl.col("time") > pl.col("stored_time"))
-        )
-        missed = self._history.select_outdated_rows(changes).unique("index")
-        self._history.record_remark(MISSED_REMARK, missed)
-        return missed
+    def _separate_second_results(
+        self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame
+    ) -> pl.DataFrame:
+        """Lower the `level` of the `links` that join two results of one time."""
+        pairs = select_second_results(old, new, links.filter(level=_SAME_KEY), self._history)
+        return links.update(pairs.with_columns(level=pl.lit(_SAME_DATE)), on=pairs.columns)
 
     def _check_dated_results(self, old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> None:
         """Refuse a result that may correct a stored one of its date, or add to it."""
         if self._dated_results is None:
             is_other = (pl.col("has_value") | pl.col("status").is_not_null()) & ~pl.col("is_equal")
-            groups = links.filter(level=_SAME_DATE).join(old.filter(is_other), "group", "semi")
-            conflicts = new.filter(is_other).join(groups.select(group="group_new"), "group", "semi")
+            groups = links.filter(level=_SAME_DATE).join(old.filter(is_other, "is_dated"), "group", "semi")
+            conflicts = new.filter(is_other, "is_dated").join(
+                groups.select(group="group_new"), "group", "semi"
+            )
             if conflicts.height:
                 row = conflicts.sort("source_index", "source_line").head(1)
                 raise DataError(
@@ -297,7 +284,7 @@ def _select_replaced_rows(
     """A row without a value, such as an order, replaces no value, unless its status retracts it.
 
     A known file only completes its own results, as with a column that an earlier release did not read.
-    A repeated retraction of one value does not retract another value of its key.
+    A retraction of one stored value does not retract another value of its key.
     """
 
     def is_linked(level: int, condition: pl.Expr) -> pl.Expr:
@@ -307,10 +294,10 @@ def _select_replaced_rows(
         )
 
     has_value, is_excluded = pl.col("has_value"), pl.col("is_excluded")
-    is_repeated_retraction = has_value & is_excluded & pl.col("is_repeated")
+    is_exact_retraction = has_value & is_excluded & pl.col("is_equal")
     return old.filter(
         ~pl.col("is_repeated"),
-        is_linked(_SAME_KEY, (has_value | is_excluded) & ~pl.col("is_known") & ~is_repeated_retraction)
+        is_linked(_SAME_KEY, (has_value | is_excluded) & ~pl.col("is_known") & ~is_exact_retraction)
         | (~has_value & is_linked(_SAME_KEY, pl.lit(True)))
         | (~has_value & ~is_excluded & is_linked(_SAME_DATE, has_value))
         | (~has_value & pl.col("status").is_null() & is_linked(_SAME_DATE, is_excluded))

@@ -6,13 +6,14 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.importing.encounters import apply_encounter_times
+from mtfed.data.importing.event_import import EventImporter
 from mtfed.data.importing.event_keys import EventDescriber
-from mtfed.data.importing.event_merge import EventMerger
-from mtfed.data.importing.history import ImportHistory
+from mtfed.data.importing.export_order import ExportOrder
+from mtfed.data.importing.history import ImportHistory, mark_known_sources
 from mtfed.data.importing.labels import LabelWriter
 from mtfed.data.importing.mapping_merge import stage_mapping
 from mtfed.data.importing.metadata import read_stored_codes, stage_metadata
+from mtfed.data.importing.moved_resources import MovedResources
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 from mtfed.data.importing.rule_changes import add_stated_statuses, stage_rules
 from mtfed.data.importing.subjects import resolve_subjects
@@ -42,7 +43,8 @@ from mtfed.data.store.batches import (
     read_batch_record,
 )
 from mtfed.data.store.facts import select_event_time
-from mtfed.data.store.shards import Shard, ShardSet
+from mtfed.data.store.journal import Journal
+from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update, stage_update
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -127,28 +129,45 @@ def _stage_import(
     for file in context.files:
         file.skip_erased_subjects()
 
-    history, survey = ImportHistory(batches, context.files, options.export_order), Survey(rules, mapping)
+    sources = [replace(file.create_record(), has_events=file in events.files) for file in context.files]
+    if options.export_order != "newer":
+        sources = mark_known_sources(sources, batches, is_one_export=options.source_format != "table")
+    record = replace(
+        writer.create_record(sources),
+        source_format=options.source_format,
+        dated_results=options.dated_results,
+        changed_results=options.changed_results or (batches[-1].changed_results if batches else None),
+    )
+    history, survey = ImportHistory(batches, record, context.files), Survey(rules, mapping)
+    order = ExportOrder(batches, record, options.export_order)
     tables = [file for file in context.files if isinstance(file, SourceFile)]
     is_utc = True in context.offsets.descriptions
     zones = _select_zones(rules, shards.zone, context.offsets.first_seconds) if is_utc else HospitalZones()
     describer = EventDescriber(rules, mapping, zones, read_modifier_columns(directory))
-    merger = EventMerger(describer, history, options.dated_results)
-
-    def merge_events(stored: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
-        survey.observe_events(rows := apply_encounter_times(stored, rows, history))
-        return merger.merge_rows(stored, rows)
+    moved = MovedResources()
+    event_importer = EventImporter(update, describer, history, order, survey, context.deleted_ids, moved)
 
     def iterate_events() -> Iterator[pl.DataFrame]:
         for frame in events.iterate_events():
-            history.observe_events(frame)
-            yield _add_event_times(frame, zones)
+            order.observe_events(frame)
+            yield (rows := _add_event_times(frame, zones))
+            if options.source_format == "fhir" and not is_initial:
+                moved.observe_events(rows)
+        if (rows := moved.list_empty_versions(update, shards)).height:
+            yield rows
 
-    event_changes = writer.write_rows(shards, iterate_events(), merge_events)
+    event_changes = writer.write_rows(shards, iterate_events(), event_importer.merge_rows)
     label_writer = LabelWriter(
-        writer, labels, history, zones, subjects.filter("has_events"), rules.stated.label_midnight == "time"
+        writer,
+        labels,
+        history,
+        order,
+        Journal(update, writer.number),
+        zones,
+        subjects.filter("has_events"),
+        rules.stated.label_midnight == "time",
     )
     tasks = {task: label_writer.write_task(task, shards.zone) for task in labels.tasks}
-    history.raise_question()
 
     codes = pl.concat([stored_codes, events.codes]).unique().sort()
     writer.extend_table(
@@ -174,12 +193,15 @@ def _stage_import(
         (file.times.has_offsets for file in tables if file.times.has_offsets is not None), None
     )
     writer.write_record(
-        history.sources,
-        held_out_fraction=held_out_fraction,
-        last_event_time=history.last_event_time,
-        has_offsets=has_offsets,
-        is_initial=is_initial,
-        label_columns=label_columns,
+        replace(
+            record,
+            held_out_fraction=held_out_fraction,
+            last_event_time=order.last_event_time,
+            next_batch=order.next_batch,
+            has_offsets=has_offsets,
+            is_initial=is_initial,
+            label_columns={task: tuple(names) for task, names in label_columns.items()},
+        )
     )
     return ImportSummary(
         batch_number=writer.number,

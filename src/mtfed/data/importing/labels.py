@@ -5,18 +5,19 @@ from dataclasses import dataclass
 
 import polars as pl
 
-from mtfed.data.importing.history import MISSED_REMARK, ImportHistory
+from mtfed.data.importing.export_order import ExportOrder
+from mtfed.data.importing.history import KNOWN_REMARK, MISSED_REMARK, ImportHistory
 from mtfed.data.importing.records import TaskSummary
 from mtfed.data.importing.units import stage_label_unit
-from mtfed.data.meds.directory import LABELS_DIRECTORY, list_parquet_files
+from mtfed.data.meds.directory import LABELS_DIRECTORY
 from mtfed.data.rules.calendar import is_midnight, is_placeholder_date
 from mtfed.data.rules.times import convert_local_times
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.data.sources.label_files import EVENT_ROLE, LabelFiles
 from mtfed.data.store.batch_writer import BatchWriter
-from mtfed.data.store.batches import ADDED_DIRECTORY, format_batch_name
 from mtfed.data.store.facts import DATE, INSTANT, LABEL_FACTS, TIME_TYPE
-from mtfed.data.store.shards import Shard, ShardSet, read_shard
+from mtfed.data.store.journal import Journal
+from mtfed.data.store.shards import Shard, ShardSet
 from mtfed.protocol.errors import DataError
 
 _ROW_KEY = ["subject_id", "prediction_time"]
@@ -30,6 +31,8 @@ class LabelWriter:
     writer: BatchWriter
     files: LabelFiles
     history: ImportHistory
+    order: ExportOrder
+    journal: Journal
     zones: HospitalZones
     event_subjects: pl.DataFrame
     """The `subject_id` and an `identifier` of each subject with events."""
@@ -123,35 +126,53 @@ class LabelWriter:
             for index, time in enumerate(self._list_times(rows, stored))
         )
         is_equal = _LABEL.eq_missing(pl.col("stored_number"))
-        outdated = pairs.filter(self.history.is_known(), ~is_equal, pl.col("stored_number").is_not_null())
-        self.history.record_remark(
-            "skipped: a later import has corrected this row of a known file", outdated, "label"
-        )
+        outdated = pairs.filter(self.history.is_migrated(), ~is_equal, pl.col("stored_number").is_not_null())
+        self.history.record_remark(KNOWN_REMARK, outdated, "label")
         # A repeat records the time kind of another tool's label, which its local day depends on.
         repeats = pairs.filter(is_equal, _KIND.eq_missing(pl.col("stored_kind")) | (not self.zones.names))
-        if pairs.remove(is_equal).height < rows.height:
-            self.history.observe_other_rows()
-        changes = pairs.filter(~self.history.is_known(), ~is_equal)
+        changes = pairs.filter(~self.history.is_migrated(), ~is_equal)
+        if changes.height >= rows.height and not self.order.last_event_time:
+            self._observe_corrections(task, changes)
         kept = pl.concat([outdated, repeats, self._select_missed_labels(task, changes)])
+        self.journal.write_labels(f"{LABELS_DIRECTORY}/{task}", rows.join(kept, "index", "semi"))
         replaced = pairs.join(kept, "stored_index", "anti")
         self.history.check_corrections(replaced.remove(is_equal))
         return replaced["stored_index"].unique(), rows.join(
             kept, "index", "anti", maintain_order="left"
         ).drop("index", "label")
 
+    def _observe_corrections(self, task: str, changes: pl.DataFrame) -> None:
+        """Tell the order which batches have corrected the labels that `changes` replace."""
+        for batch in (batch for batch in self.history.batches if batch.number):
+            journal = Journal(self.writer.update, batch.number)
+            for shard in journal.read_replaced_rows(f"{LABELS_DIRECTORY}/{task}", changes["subject_id"]):
+                previous = shard.rows.select(
+                    "subject_id", _TIME.cast(TIME_TYPE), previous=_select_label(shard.rows)
+                )
+                pairs = changes.join(previous, _ROW_KEY)
+                if (pairs["previous"] != pairs["stored_number"]).any():
+                    self.order.observe_correction(batch.number)
+
     def _select_missed_labels(self, task: str, changes: pl.DataFrame) -> pl.DataFrame:
-        """Select those `changes` that would replace the label of a newer export."""
-        origins = [changes.select(_ROW_KEY).clear().with_columns(batch=pl.lit(0, pl.Int32))]
-        numbers = self.history.list_newer_batches() if changes.height else []
-        for number in numbers:
-            name = f"{format_batch_name(number)}/{ADDED_DIRECTORY}/{LABELS_DIRECTORY}/{task}"
-            for path in list_parquet_files(self.writer.update.directory / name):
-                keys = read_shard(path).rows.select(_ROW_KEY).join(changes, _ROW_KEY, "semi")
-                origins.append(keys.with_columns(batch=pl.lit(number, pl.Int32)))
-        located = changes.join(pl.concat(origins), _ROW_KEY).with_columns(stored_source_index=None)
-        missed = self.history.select_outdated_rows(located).unique("index")
-        self.history.record_remark(MISSED_REMARK, missed, "label")
-        return missed.select(changes.columns)
+        """Select those `changes` whose label a newer export has stated."""
+        tables = [changes.clear()]
+        for (index,), rows in changes.sort("source_index", "source_line").group_by(
+            "source_index", maintain_order=True
+        ):
+            rank, keys = self.order.get_rank(self.history.batch, index), [rows.select(_ROW_KEY).clear()]
+            for batch in self.history.batches:
+                if indexes := [
+                    index for index, other in enumerate(self.order.list_ranks(batch)) if other > rank
+                ]:
+                    journal = Journal(self.writer.update, batch.number)
+                    labels = journal.read_labels(f"{LABELS_DIRECTORY}/{task}", rows["subject_id"].unique())
+                    keys.append(labels.filter(pl.col("source_index").is_in(indexes)).select(_ROW_KEY))
+            tables.append(missed := rows.join(pl.concat(keys), _ROW_KEY, "semi", maintain_order="left"))
+            is_known = index not in self.history.batch.list_own_indexes()
+            if missed.height and not (is_known or self.order.stated):
+                self.order.raise_question(self.history.locate_row(missed))
+            self.history.record_remark(KNOWN_REMARK if is_known else MISSED_REMARK, missed, "label")
+        return pl.concat(tables)
 
     def _list_times(self, rows: pl.DataFrame, stored: Sequence[Shard]) -> list[pl.Series]:
         """List `prediction_time`, and the instants at which another tool may have stored each date."""

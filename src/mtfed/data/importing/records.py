@@ -5,9 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
-from mtfed.data.store.batches import ChangeCounts
-
-SourceFormat = Literal["table", "omop", "fhir"]
+from mtfed.data.store.batches import ChangeCounts, ResultAnswer, SourceFormat
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,8 +35,10 @@ class ImportOptions:
     """Whether a quotation mark is an ordinary character."""
     similar_identifiers: Literal["same", "distinct"] | None = None
     """Whether spellings such as 00417 and 417 are one subject. None refuses them."""
-    dated_results: Literal["add", "replace"] | None = None
+    dated_results: ResultAnswer | None = None
     """What a result with only a date does to another stored one of that date. None refuses it."""
+    changed_results: ResultAnswer | None = None
+    """The same for a row that may be a correction or a second result. None continues the last answer."""
     held_out_fraction: float | None = None
     """Of the new subjects. None continues that of the previous import."""
     export_order: Literal["older", "newer"] | None = None

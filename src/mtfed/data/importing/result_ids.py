@@ -7,12 +7,19 @@ from mtfed.data.importing.versions import fold_versions
 from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.records import StatedRules
 from mtfed.data.store.facts import subtract_offset
-from mtfed.data.store.statuses import list_excluded_statuses
+from mtfed.data.store.statuses import is_correction_status, list_excluded_statuses
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.protocol.errors import DataError
 
 SERIES_KEY = ["subject_id", "code"]
 
+_RETRACTION_KEY = [
+    *map(pl.col, (*SERIES_KEY, "result_id")),
+    *(
+        pl.when(pl.col("result_id").is_null()).then(name)
+        for name in ("time", "numeric_value", "text_value", "modifier")
+    ),
+]
 _MINIMUM_REUSE_COUNT = 20
 """Fewer results may have moved to the right patient."""
 
@@ -37,25 +44,63 @@ def remove_superseded_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFr
         rows = fold_versions(
             rows, rows.select(is_superseded).to_series(), [*map(pl.col, SERIES_KEY), result_id]
         )
+    if rows["status"].count() and rows["source_index"].n_unique() > 1:
+        rows = _fold_corrected_rows(rows)
+    if (marks := _mark_retracted_rows(rows, stated)) is None:
+        return rows
+    return fold_versions(rows, marks["is_retracted"], _RETRACTION_KEY)
+
+
+def _fold_corrected_rows(rows: pl.DataFrame) -> pl.DataFrame:
+    """Without a `result_id`, a correction's status supersedes an earlier file's only result of its time."""
+    statuses = rows.select(pl.col("status").unique()).filter(is_correction_status(pl.col("status")))
+    if not statuses.height:
+        return rows
+    key, index = (
+        [*map(pl.col, (*SERIES_KEY, "result_id", "time", "modifier", "unit"))],
+        pl.col("source_index"),
+    )
+    last_index = index.filter(pl.col("status").is_in(statuses["status"].implode())).max().over(key)
+    is_superseded = pl.col("result_id").is_null() & (index < last_index) & (pl.len().over(*key, index) == 1)
+    return fold_versions(rows, rows.select(is_superseded.fill_null(False)).to_series(), key)
+
+
+def list_reentered_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
+    """Pair the `index` of each retraction with the `valid_index` of an equal row that follows it.
+
+    Without a `result_id` or result times, that row may be the retracted one, or may have been entered again.
+    """
+    if (marks := _mark_retracted_rows(rows, stated)) is None:
+        return pl.DataFrame()
+    is_unordered = (pl.col("known_time") == pl.col("retraction_time")).fill_null(True)
+    marks = marks.with_row_index("valid_index").filter(
+        "is_retracted", is_unordered, pl.col("result_id").is_null()
+    )
+    return marks.filter(pl.col("valid_index") > pl.col("index")).select("index", "valid_index")
+
+
+def _mark_retracted_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame | None:
+    """A retraction withdraws the rows of its `result_id` or, without one, the first equal row."""
     excluded = list_excluded_statuses(rows["status"], stated)
     if not excluded.len():
-        return rows
+        return None
     is_excluded = pl.col("status").is_in(excluded.implode()).fill_null(False)
+    has_id = pl.col("result_id").is_not_null()
     has_value = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
-    facts = ("time", "numeric_value", "text_value", "modifier")
-    key = [
-        *map(pl.col, SERIES_KEY),
-        result_id,
-        *(pl.when(result_id.is_null()).then(name) for name in facts),
-    ]
-    retractions = rows.filter(is_excluded, result_id.is_not_null() | has_value)
-    retractions = retractions.group_by(key).agg(retraction_time=pl.max("known_time"), is_retracted=True)
-    marks = rows.select(*key, "known_time", is_excluded=is_excluded).join(
-        retractions, retractions.columns[: len(key)], "left", nulls_equal=True, maintain_order="left"
+    marks = rows.select(*_RETRACTION_KEY, "known_time", is_excluded=is_excluded, has_key=has_id | has_value)
+    key = marks.columns[: len(_RETRACTION_KEY)]
+    retractions = (
+        marks.with_row_index()
+        .filter("is_excluded", "has_key")
+        .group_by(key)
+        .agg(pl.max("index"), retraction_time=pl.max("known_time"), retraction_count=pl.len())
     )
+    marks = marks.join(retractions, key, "left", nulls_equal=True, maintain_order="left")
     is_later = (pl.col("known_time") > pl.col("retraction_time")).fill_null(False)
-    is_retracted = pl.col("is_retracted") & ~pl.col("is_excluded") & ~is_later
-    return fold_versions(rows, marks.select(is_retracted).to_series(), key)
+    is_candidate = pl.col("index").is_not_null() & ~pl.col("is_excluded") & ~is_later
+    # Equal rows with other result times are versions of one result.
+    is_counted = is_candidate.cum_sum().over("index", "known_time") <= pl.col("retraction_count")
+    return marks.with_columns(is_retracted=is_candidate & (has_id | is_counted))
 
 
 def check_result_ids(events: pl.DataFrame, history: ImportHistory) -> None:

@@ -91,8 +91,10 @@ def stage_migration(directory: Path, update: Update, policy: ReadPolicy) -> None
     has_offsets = converter.is_utc if (directory / records.ZONE_FILE).exists() or converter.is_utc else None
     exports = records.read_export_record(directory)
     sources = [SourceRecord(path="", digest=digest) for digest in exports.modification_times_ns]
-    BatchWriter(update, MIGRATED_BATCH_NUMBER).write_record(
-        sources, has_offsets=has_offsets, label_columns=records.read_label_columns(directory)
+    writer = BatchWriter(update, MIGRATED_BATCH_NUMBER)
+    label_columns = {task: tuple(names) for task, names in records.read_label_columns(directory).items()}
+    writer.write_record(
+        replace(writer.create_record(sources), has_offsets=has_offsets, label_columns=label_columns)
     )
     if exports.mapping_lines:
         lines = {"format_version": 1, "lines": exports.mapping_lines}

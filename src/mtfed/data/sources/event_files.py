@@ -12,7 +12,7 @@ from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.event_parser import FLAG_OR_LITERS, HAS_NUMBER, EventParser
 from mtfed.data.sources.files import SourceContext, SourceFile, format_path
 from mtfed.data.sources.roles import ColumnRoles
-from mtfed.data.sources.standard.table import ENCOUNTER_ID, ENCOUNTER_RULE, REPORT_CODE
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_COLUMNS, REPORT_CODE
 from mtfed.data.sources.tables import SourceTable, open_source_table
 from mtfed.data.sources.time_columns import select_instant, select_local_time
 from mtfed.data.vocabulary import normalize_code
@@ -22,11 +22,11 @@ UNIT_SCHEMA = pl.Schema({"code": pl.String, "unit": pl.String})
 
 _PLAIN_NUMBER = r"^[-+]?(?:\d+(?:[.,]\d*)?|[.,]\d+)$"
 _VALUE, _TEXT = pl.col("value"), pl.col("text")
-_ENCOUNTER_COLUMNS = f"^(?:{ENCOUNTER_ID}|{ENCOUNTER_RULE})$"
+_RECORD_COLUMNS = f"^(?:{'|'.join(RECORD_COLUMNS)})$"
 _STAGED_COLUMNS = (
     *("line", "identifier", "subject_id", "name", "value", "text", "unit", "status", "modifier", "result_id"),
     *("number_0", "number_1", "is_plain", r"^(?:time|known\d+)_(?:0|1|offset|kind)$", "time_has_century"),
-    *("has_end_time", "has_retraction_column", _ENCOUNTER_COLUMNS),
+    *("has_end_time", "has_retraction_column", _RECORD_COLUMNS),
 )
 
 
@@ -56,7 +56,7 @@ class EventFiles:
         parser = EventParser(self._context, table, layout, file)
         for cells in table.iterate_frames(layout.used_indexes, layout.other_indexes):
             frame = parser.parse_frame(cells)
-            self._observe_codes(file, frame.remove(name=REPORT_CODE))
+            self._observe_codes(file, frame.remove(pl.col("name").is_in([REPORT_CODE, EMPTY_RECORD_CODE])))
             file.stage_frame(frame.select(_STAGED_COLUMNS))
         file.finish_reading()
         parser.raise_questions()
@@ -72,11 +72,7 @@ class EventFiles:
             self.units = self.units.with_columns(unit=self._select_unit("code", otherwise=FLAG_OR_LITERS))
 
     def iterate_events(self) -> Iterator[pl.DataFrame]:
-        """A frame also has three flags for `EventMerger`, which are not stored.
-
-        `has_century` is false for a year of two digits. With `has_end_time`, `known_time` may be the row's
-        end. With `has_retraction_column`, a null `status` states that the row is not retracted.
-        """
+        """A frame also has some `SOURCE_FACTS`, and `has_century`, which is false for a two-digit year."""
         for file in self.files:
             order_index, number = file.times.dates.resolve_index(), file.values.select_number()
             for frame in file.iterate_frames():
@@ -93,7 +89,7 @@ class EventFiles:
                     "result_id",
                     "has_end_time",
                     "has_retraction_column",
-                    _ENCOUNTER_COLUMNS,
+                    _RECORD_COLUMNS,
                     *_select_known_time(frame, order_index),
                     code="name",
                     local_time=select_local_time("time", order_index),

@@ -10,10 +10,10 @@ from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.questions import ColumnQuestions, format_answer
 from mtfed.data.sources.roles import lacks_end_column
-from mtfed.data.sources.standard.table import ENCOUNTER_RULE, StandardTable
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, StandardTable
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import select_local_time
-from mtfed.data.store.facts import NO_TIME, PERIOD_LENGTHS, is_birth
+from mtfed.data.store.facts import ENCOUNTER_RULE, NO_TIME, PERIOD_LENGTHS, is_birth
 from mtfed.data.store.statuses import list_excluded_statuses, list_unknown_statuses
 from mtfed.protocol.errors import DataError
 
@@ -174,7 +174,7 @@ class EventParser:
             "number_1",
             "^time_.*$",
         )
-        frame = frame.select(*names, has_encounter=has_encounter)
+        frame = frame.select(*names, has_encounter=has_encounter).remove(name=EMPTY_RECORD_CODE)
         is_valued = pl.col("name").is_in(frame.filter(HAS_NUMBER)["name"].unique().implode())
         remarks = (
             ("no time, imported as static", (kind == NO_TIME) & ~pl.col("has_encounter"), "name"),

@@ -36,6 +36,8 @@ class SourceContext:
     """The names of the columns that hold the labels of the files that have been read."""
     subject_ids: pl.DataFrame = field(default_factory=_IDENTIFIER_SCHEMA.to_frame)
     """The `subject_id` of each `identifier`. It is set after the last file has been read."""
+    deleted_ids: list[str] = field(default_factory=list)
+    """The `result_id` of each deleted resource of which no event is stored."""
 
 
 class ImportedFile:

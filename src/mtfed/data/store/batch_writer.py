@@ -50,7 +50,7 @@ def write_batch(
     writer.write_rows(event_shards, events.iterate_events())
     for task, frames in labels.items():
         writer.write_rows(ShardSet(update, f"{LABELS_DIRECTORY}/{task}"), frames)
-    writer.write_record()
+    writer.write_record(writer.create_record())
 
 
 class _Spool:
@@ -127,26 +127,10 @@ class BatchWriter:
             write_table(self.update.stage_file(name), pl.concat([stored, rows], how="diagonal_relaxed"))
             write_table(self._stage_part(batches.ADDED_DIRECTORY, name), rows.select(key))
 
-    def write_record(
-        self,
-        sources: Sequence[batches.SourceRecord] = (),
-        *,
-        has_offsets: bool | None = None,
-        is_initial: bool = False,
-        held_out_fraction: float = 0.0,
-        last_event_time: datetime | None = None,
-        label_columns: Mapping[str, Sequence[str]] = {},
-    ) -> None:
-        record = batches.BatchRecord(
-            number=self.number,
-            created_at=datetime.now(UTC),
-            sources=tuple(sources),
-            has_offsets=has_offsets,
-            is_initial=is_initial,
-            held_out_fraction=held_out_fraction,
-            last_event_time=last_event_time,
-            label_columns={task: tuple(names) for task, names in label_columns.items()},
-        )
+    def create_record(self, sources: Sequence[batches.SourceRecord] = ()) -> batches.BatchRecord:
+        return batches.BatchRecord(number=self.number, created_at=datetime.now(UTC), sources=tuple(sources))
+
+    def write_record(self, record: batches.BatchRecord) -> None:
         self.update.write_file(f"{self._name}/{batches.RECORD_FILE}", format_json(record))
         subject_ids = pl.concat(self._subject_ids).unique().sort()
         write_table(self.update.stage_file(f"{self._name}/{batches.SUBJECTS_FILE}"), subject_ids.to_frame())
@@ -187,7 +171,7 @@ class BatchWriter:
             replaced_indexes, added = merge_rows(affected, rows)
             changes.added_row_count += added.height
             changes.replaced_row_count += len(replaced_indexes)
-            changes.unchanged_row_count += rows.height - added.height
+            changes.unchanged_row_count += max(rows.height - added.height, 0)
             self._subject_ids.append(added["subject_id"].unique())
             primary_names = assignments.filter("is_primary").select("subject_id", shard_name="name")
             names_by_row = added.select("subject_id").join(primary_names, "subject_id", maintain_order="left")

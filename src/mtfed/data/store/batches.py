@@ -6,6 +6,7 @@
 - `SUBJECTS_FILE`: the `subject_id` of each subject whose events or labels it changed.
 - `added/`: the labels and files that it added, under their directory's name. An event has its `batch`.
 - `replaced/`: the rows and files that those replaced, under the name of the file that had them.
+- `journal/`: what else its files stated. See `mtfed.data.store.journal`.
 """
 
 from dataclasses import dataclass
@@ -23,9 +24,13 @@ RECORD_FILE = "batch.json"
 SUBJECTS_FILE = "subjects.parquet"
 ADDED_DIRECTORY = "added"
 REPLACED_DIRECTORY = "replaced"
+JOURNAL_DIRECTORY = "journal"
 UNREPORTED_UNDO_DIRECTORY = f"{BATCHES_DIRECTORY}/undone"
 """It describes an undone batch, from the commit until the command has reported it."""
 MIGRATED_BATCH_NUMBER = 0
+
+SourceFormat = Literal["table", "omop", "fhir"]
+ResultAnswer = Literal["add", "replace"]
 
 
 @dataclass
@@ -44,10 +49,14 @@ class SourceRecord(Struct, frozen=True, kw_only=True):
     options_digest: Digest | None = None
     """Of the options and column roles with which the file was read, if they are known."""
     modification_time_ns: int | None = None
+    has_events: bool = True
+    """Otherwise it has labels."""
+    first_batch: Count | None = None
+    """The earlier batch that has imported the same file, if any."""
 
 
 class BatchRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     number: Count
     created_at: datetime
     sources: tuple[SourceRecord, ...] = ()
@@ -60,6 +69,16 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     """About the latest local time among the events of its files. It shows when they were exported."""
     has_offsets: bool | None = None
     """Whether the times of day state UTC offsets. It is None if the batch has none."""
+    source_format: SourceFormat = "table"
+    dated_results: ResultAnswer | None = None
+    changed_results: ResultAnswer | None = None
+    """Unlike `dated_results`, it also applies to the later imports."""
+    next_batch: Count | None = None
+    """If the export was imported late, the first earlier batch that has a newer one."""
+
+    def list_own_indexes(self) -> list[int]:
+        """List the indexes of the `sources` that have no position from an earlier batch."""
+        return [index for index, source in enumerate(self.sources) if not source.first_batch]
 
 
 def format_batch_name(number: int) -> str:

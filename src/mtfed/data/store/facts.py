@@ -45,6 +45,25 @@ EVENT_FACTS = pl.Schema(
 )
 """A stored event also has `time`, from `select_event_time`, and `batch`, the number of its batch."""
 
+ENCOUNTER_ID, ENCOUNTER_RULE = "encounter_id", "encounter_rule"
+RECORD_ID, RECORD_VERSION = "record_id", "record_version"
+SOURCE_FACTS = pl.Schema(
+    {
+        "has_end_time": pl.Boolean(),  # `known_time` may be the row's end.
+        "has_retraction_column": pl.Boolean(),  # A null `status` states that the row is not retracted.
+        ENCOUNTER_ID: pl.String(),
+        ENCOUNTER_RULE: pl.String(),
+        # The exported time of a row that has moved to its encounter's end.
+        "original_time": TIME_TYPE,
+        "original_local_time": TIME_TYPE,
+        "original_time_kind": pl.String(),
+        "original_utc_offset_seconds": pl.Int32(),
+        RECORD_ID: pl.String(),  # An OMOP row's table and identifier.
+        RECORD_VERSION: pl.Int64(),  # A FHIR resource's `lastUpdated` in microseconds, or its `versionId`.
+    }
+)
+"""Further columns of an event, which only later imports read."""
+
 LABEL_FACTS = pl.Schema(
     {
         "subject_id": pl.Int64(),

@@ -30,6 +30,19 @@ _INCLUDED_PATTERN = (
 )
 
 
+def is_correction_status(status: pl.Expr) -> pl.Expr:
+    return (
+        _split_words(status)
+        .str.contains(r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
+        .fill_null(False)
+    )
+
+
+def is_preliminary_status(status: pl.Expr) -> pl.Expr:
+    pattern = r"\b(?:preliminary|prelim|partial|pending|provisional|in progress|in process)\b|^p$"
+    return _split_words(status).str.contains(pattern).fill_null(False)
+
+
 def normalize_status(status: pl.Expr) -> pl.Expr:
     """Return the form in which rules.toml lists a status."""
     return status.cast(pl.String).str.strip_chars().str.to_lowercase()

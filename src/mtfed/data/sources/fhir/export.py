@@ -16,14 +16,20 @@ from mtfed.data.sources.fhir.codings import get_target_id
 from mtfed.data.sources.fhir.files import Medications, ResourceFile, decode_resource, list_resource_files
 from mtfed.data.sources.files import SourceContext
 from mtfed.data.sources.standard.encounters import ENCOUNTER_SCHEMA, list_encounter_events
-from mtfed.data.sources.standard.table import ENCOUNTER_ID, StandardTable
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER, StandardTable
 from mtfed.data.sources.time_columns import TimeParser
 from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.facts import ENCOUNTER_ID, RECORD_VERSION
 from mtfed.protocol.errors import DataError
 
 _FRAME_ROW_COUNT = 100_000
+_VERSION_SCHEMA = {RECORD_NUMBER: pl.Int64, "last_updated": pl.String, "version_id": pl.String}
 _EVENT_SCHEMA = pl.Schema(
-    {"line": pl.Int64, **dict.fromkeys(("subject_id", ENCOUNTER_ID, "key", *events.Event._fields), pl.String)}
+    {
+        **_VERSION_SCHEMA,
+        "line": pl.Int64,
+        **dict.fromkeys(("subject_id", ENCOUNTER_ID, "key", *events.Event._fields), pl.String),
+    }
 )
 _Readers = dict[str, tuple[type[Any], Callable[[Any], Iterable[events.Event]]]]
 
@@ -53,7 +59,7 @@ def iterate_fhir_tables(
     skipped_types = Counter[str]()
     for path in paths:
         reader = _FileReader(path, readers, TimeParser(path, context.options, context.offsets))
-        frames = reader.iterate_frames(writer.update.directory)
+        frames = reader.iterate_frames(writer.update.directory, context.deleted_ids)
         yield StandardTable(path, frames, reader.measure_progress, has_typed_numbers=True)
         skipped_types += reader.skipped_types
         if count := reader.untimed_count:
@@ -77,29 +83,36 @@ class _FileReader:
     def measure_progress(self) -> tuple[int, int] | None:
         return self._file.measure_progress()
 
-    def iterate_frames(self, meds_directory: Path) -> Iterator[pl.DataFrame]:
+    def iterate_frames(self, meds_directory: Path, deleted_ids: list[str]) -> Iterator[pl.DataFrame]:
+        """Add the keys of the retracted resources without a stored event to `deleted_ids`."""
         with self._file.translate_errors():
-            for header, content in self._file.iterate_resources():
-                self._add_resource(header, content)
+            for number, (header, content) in enumerate(self._file.iterate_resources()):
+                self._add_resource(header, content, number)
                 if len(self._events) + len(self._encounters) >= _FRAME_ROW_COUNT:
                     yield self._take_frame()
         yield self._take_frame()
         if self._retracted_lines:
-            yield _list_retractions(meds_directory, self._retracted_lines)
+            yield (rows := _list_retractions(meds_directory, self._retracted_lines))
+            deleted_ids += sorted(self._retracted_lines.keys() - {"", *rows["result_id"]})
 
-    def _add_resource(self, header: resources.Header, content: bytes) -> None:
+    def _add_resource(self, header: resources.Header, content: bytes, number: int) -> None:
         name, line = header.resource_type, self._file.line_number
         key = f"{name}/{header.id}" if header.id else ""
+        meta = header.meta
+        origin = (number, meta.last_updated, str(meta.version_id), line) if meta else (number, "", "", line)
         if name == "Bundle":
             for request in (entry.request for entry in decode_resource(content, resources.Bundle).entry):
                 if request and request.method == "DELETE":
                     self._retracted_lines["/".join(request.url.split("/")[-2:])] = line
         elif name == "Encounter":
             encounter = decode_resource(content, resources.Encounter)
-            if (subject := get_target_id(encounter.subject, "Patient")) and encounter.period:
+            subject = get_target_id(encounter.subject, "Patient")
+            if subject and encounter.period and encounter.period.start:
                 self._encounters.append(
-                    (line, subject, header.id, key, *events.describe_encounter(encounter))
+                    (*origin, subject, header.id, key, *events.describe_encounter(encounter))
                 )
+            elif subject and key:
+                self._events.append((*origin, subject, None, key, *events.Event(EMPTY_RECORD_CODE, "")))
             elif encounter.status == events.ERROR_STATUS:
                 self._retracted_lines[key] = line
         elif name in self._readers:
@@ -111,22 +124,33 @@ class _FileReader:
             for event in iterate_events(resource):
                 encounter_id = get_target_id(resource.encounter, "Encounter") if event.encounter_rule else ""
                 if event.time or encounter_id or name == "Patient":
-                    self._events.append((line, subject, encounter_id or None, key, *event))
+                    self._events.append((*origin, subject, encounter_id or None, key, *event))
                 else:
                     self.untimed_count += 1
-            if events.ERROR_STATUS.encode() in content and not (subject and count < len(self._events)):
+            if not subject and events.ERROR_STATUS.encode() in content:
                 self._retracted_lines[key] = line
+            elif subject and key and count == len(self._events) and name != "DiagnosticReport":
+                event = events.Event(EMPTY_RECORD_CODE, "", getattr(resource, "issued", ""))
+                self._events.append((*origin, subject, None, key, *event))
         elif name not in ("", "Medication"):
             self.skipped_types[name[:64]] += 1
 
     def _take_frame(self) -> pl.DataFrame:
         rows = pl.DataFrame(self._events, _EVENT_SCHEMA, orient="row")
         rows = rows.with_columns(pl.coalesce(pl.col("result_id").replace("", None), "key"))
-        encounters = pl.DataFrame(self._encounters, ENCOUNTER_SCHEMA, orient="row")
+        encounters = pl.DataFrame(self._encounters, {**_VERSION_SCHEMA, **ENCOUNTER_SCHEMA}, orient="row")
+        rows, encounters = (table.with_columns(_select_version()) for table in (rows, encounters))
         self._events, self._encounters = [], []
         if not encounters.height:
             return rows
         return pl.concat([rows, list_encounter_events(encounters, self._times)], how="diagonal_relaxed")
+
+
+def _select_version() -> pl.Expr:
+    time = pl.col("last_updated").str.to_datetime("%+", time_unit="us", time_zone="UTC", strict=False)
+    return pl.coalesce(time.dt.epoch("us"), pl.col("version_id").cast(pl.Int64, strict=False)).alias(
+        RECORD_VERSION
+    )
 
 
 def _list_retractions(directory: Path, lines: dict[str, int]) -> pl.DataFrame:

@@ -40,9 +40,15 @@ class Ratio(Element):
     denominator: Quantity | None = None
 
 
+class Meta(Element):
+    last_updated: str = ""
+    version_id: str | int = ""
+
+
 class Header(Element):
     resource_type: str = ""
     id: str = ""
+    meta: Meta | None = None
 
 
 class Resource(Header):

@@ -1,6 +1,6 @@
 """The tables of events of an OMOP export, one for each file.
 
-The identifiers of OMOP's rows are no keys, because most ETLs number them anew at each run.
+The identifier of a row is no `result_id`, because many ETLs number them anew at each run.
 """
 
 import functools
@@ -17,9 +17,10 @@ from mtfed.data.sources.omop.files import iterate_cells, list_table_files, open_
 from mtfed.data.sources.omop.records import RECORD_TABLES, list_time_columns, select_time
 from mtfed.data.sources.standard import codes
 from mtfed.data.sources.standard.encounters import list_encounter_events
-from mtfed.data.sources.standard.table import ENCOUNTER_ID, StandardTable
+from mtfed.data.sources.standard.table import StandardTable
 from mtfed.data.sources.time_columns import TimeParser
 from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.facts import ENCOUNTER_ID, RECORD_ID
 from mtfed.protocol.errors import DataError
 
 _INTENSIVE_CARE = (
@@ -47,7 +48,7 @@ _DISPOSITION_COLUMNS = {
 }
 """The names in versions 5.4 and 5.3."""
 _VISIT_COLUMNS = [
-    *("visit_occurrence_id", "visit_type_concept_id"),
+    *("visit_occurrence_id", "visit_detail_id", "visit_type_concept_id"),
     *(name for names in _DISPOSITION_COLUMNS.values() for name in names),
 ]
 _PERSON = pl.col("person_id")
@@ -111,7 +112,9 @@ def _list_person_events(cells: pl.DataFrame) -> pl.DataFrame:
     persons = cells.with_columns(subject_id=_PERSON, birth_time=pl.coalesce("birth_datetime", date))
     births = persons.select("line", "subject_id", code=pl.lit(BIRTH_CODE), time="birth_time")
     gender = pl.col("gender_concept_id").replace_strict(_GENDERS, default=None)
-    genders = persons.select("line", "subject_id", code=gender).drop_nulls("code")
+    genders = persons.select("line", "subject_id", code=gender, result_id="person/" + _PERSON).drop_nulls(
+        "code"
+    )
     return pl.concat([births.drop_nulls("time"), genders], how="diagonal").sort("line", maintain_order=True)
 
 
@@ -130,6 +133,7 @@ def _list_encounters(cells: pl.DataFrame, prefix: str) -> pl.DataFrame:
     return cells.select(
         "line",
         pl.when(not is_part).then("visit_occurrence_id").alias(ENCOUNTER_ID),
+        (f"{prefix}/" + pl.col("visit_detail_id" if is_part else "visit_occurrence_id")).alias(RECORD_ID),
         subject_id=_PERSON,
         result_id=pl.concat_str(_PERSON, concept, pl.lit(""), separator="/"),
         status=None,

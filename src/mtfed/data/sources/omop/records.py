@@ -6,8 +6,9 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.sources.omop.concepts import UNKNOWN_PREFIX, Vocabulary
-from mtfed.data.sources.standard.table import AFTER_START, AT_END, ENCOUNTER_ID, ENCOUNTER_RULE
+from mtfed.data.sources.standard.table import AFTER_START, AT_END
 from mtfed.data.sources.time_columns import join_date
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID
 
 _BILLING_TYPES = [
     *(32810, 32812, 32821, 32823, 32824),  # Claims, billing records, and discharge records and summaries.
@@ -32,6 +33,7 @@ class RecordTable:
     prefix: str
     """Of the names of the concept columns."""
     time_prefix: str
+    id_column: str
     has_results: bool = False
     is_coded: bool = False
     """Whether ETLs fill the table from billing records too, often without stating that type."""
@@ -45,6 +47,7 @@ class RecordTable:
         suffixes = ("source_concept_id", "source_value", "type_concept_id", "status_concept_id")
         return [
             *self.required_columns,
+            self.id_column,
             "visit_occurrence_id",
             *(f"{self.prefix}_{suffix}" for suffix in suffixes),
             *list_time_columns(self.time_prefix),
@@ -61,6 +64,7 @@ class RecordTable:
             *(_list_results(path, cells, vocabulary) if self.has_results else ()),
             pl.col("visit_occurrence_id").alias(ENCOUNTER_ID),
             self._select_rule(source_code).alias(ENCOUNTER_RULE),
+            (f"{self.prefix}/" + pl.col(self.id_column)).alias(RECORD_ID),
             subject_id="person_id",
             time=select_time(self.time_prefix),
             code=pl.coalesce(code, source_code, local_code),
@@ -85,12 +89,16 @@ class RecordTable:
 
 
 RECORD_TABLES = {
-    "measurement": RecordTable("measurement", "measurement", has_results=True),
-    "observation": RecordTable("observation", "observation", has_results=True, is_coded=True),
-    "condition_occurrence": RecordTable("condition", "condition_start", is_coded=True),
-    "procedure_occurrence": RecordTable("procedure", "procedure", is_coded=True),
-    "drug_exposure": RecordTable("drug", "drug_exposure_start"),
-    "device_exposure": RecordTable("device", "device_exposure_start"),
+    "measurement": RecordTable("measurement", "measurement", "measurement_id", has_results=True),
+    "observation": RecordTable(
+        "observation", "observation", "observation_id", has_results=True, is_coded=True
+    ),
+    "condition_occurrence": RecordTable(
+        "condition", "condition_start", "condition_occurrence_id", is_coded=True
+    ),
+    "procedure_occurrence": RecordTable("procedure", "procedure", "procedure_occurrence_id", is_coded=True),
+    "drug_exposure": RecordTable("drug", "drug_exposure_start", "drug_exposure_id"),
+    "device_exposure": RecordTable("device", "device_exposure_start", "device_exposure_id"),
 }
 
 

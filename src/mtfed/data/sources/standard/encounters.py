@@ -12,8 +12,9 @@ from mtfed.data.sources.standard.codes import (
     HOSPITAL,
     OUTPATIENT,
 )
-from mtfed.data.sources.standard.table import ENCOUNTER_ID
+from mtfed.data.sources.standard.table import RECORD_COLUMNS
 from mtfed.data.sources.time_columns import TimeParser, select_instant
+from mtfed.data.store.facts import ENCOUNTER_ID
 
 ENCOUNTER_SCHEMA = pl.Schema(
     {
@@ -65,7 +66,13 @@ def list_encounter_events(
         (ended, final_kind.replace_strict(end_code), "end", None),
         (ended.filter("has_died", final_kind == HOSPITAL), pl.lit(FATAL_DISCHARGE), "end", None),
     )
-    columns = ("line", "subject_id", ENCOUNTER_ID, "result_id", "status")
+    columns = (
+        "line",
+        "subject_id",
+        "result_id",
+        "status",
+        *(name for name in RECORD_COLUMNS if name in encounters),
+    )
     return pl.concat(
         (rows.select(*columns, code=code, time=time, known_time=known) for rows, code, time, known in parts),
         how="vertical_relaxed",

@@ -7,19 +7,24 @@ import polars as pl
 
 from mtfed.data.sources.roles import ColumnRoles
 from mtfed.data.sources.tables import SourceTable
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID, RECORD_VERSION
 
 EVENT_COLUMNS = (
     *("subject_id", "code", "time", "known_time", "end_time"),
     *("numeric_value", "comparator", "text_value", "unit", "status", "result_id"),
 )
 """The roles of the text cells of a frame. It may lack any but the first three."""
-ENCOUNTER_ID, ENCOUNTER_RULE = "encounter_id", "encounter_rule"
-"""Further columns, which `mtfed.data.importing.encounters` reads."""
+RECORD_NUMBER = "record_number"
+"""It counts the resources of a file, of which several may be in one line."""
+RECORD_COLUMNS = (ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID, RECORD_VERSION, RECORD_NUMBER)
+"""Further columns, which `mtfed.data.importing` reads."""
 AT_END, AFTER_START = "at_end", "after_start"
 """A row with the first rule is known when its encounter ends. So is one with the second, unless it has a
 time of day after the encounter's start: coded records get the start, or only a date, as their time."""
 REPORT_CODE = "\0report"
 """Such a row is no event. It gives its `known_time` to the rows with its `result_id` that have none."""
+EMPTY_RECORD_CODE = "\0empty"
+"""Nor is such a row. It states that the record with its `result_id` has no event."""
 
 
 class StandardTable(SourceTable):
@@ -31,7 +36,7 @@ class StandardTable(SourceTable):
         *,
         has_typed_numbers: bool,
     ) -> None:
-        """Each of `frames` has `line`. It may also have `ENCOUNTER_ID` and `ENCOUNTER_RULE`."""
+        """Each of `frames` has `line`. It may also have `RECORD_COLUMNS`."""
         super().__init__(path, EVENT_COLUMNS, ColumnRoles("events", {}))
         self._frames, self._measure_progress, self._has_typed_numbers = (
             frames,
@@ -49,7 +54,7 @@ class StandardTable(SourceTable):
         for frame in filter(len, self._frames):
             yield frame.select(
                 "line",
-                *(select_cell(frame, name) for name in (ENCOUNTER_ID, ENCOUNTER_RULE)),
+                *(select_cell(frame, name) for name in RECORD_COLUMNS),
                 *(
                     select_cell(frame, name).fill_null("").alias(str(index))
                     for index, name in enumerate(EVENT_COLUMNS)
