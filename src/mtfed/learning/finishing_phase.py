@@ -37,6 +37,9 @@ from mtfed.tasks import create_task_type, split_tasks
 
 _MAXIMUM_ROUND_COUNT = 2 * ROUND_COUNT
 """The phase waits this long for a task that has missed some of its rounds."""
+_BUDGET_WEIGHT_FACTOR = 1.4
+"""`budget_weight_limit` over the share of subjects without a budget. No site then exceeds this multiple of
+its share in the bias, even if all other sites with a budget keep their low weight."""
 _LENDER_EVENT_RATIO = 4
 """A lender with fewer times a task's events could have memorized correlated labels of the same subjects."""
 
@@ -123,7 +126,8 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         fitted_count = attendance.delivered_fraction * sum(sealed.member_counts[task].values())
     absence = max(1 - count / max(fitted_count, 1), 0) / HALF_GAIN_ABSENT_FRACTION
     odds = (absence * absence) * (absence * absence)
-    return replace(state, kept_error_fraction=odds / (1 + odds)), fit
+    weight_limit = min(_BUDGET_WEIGHT_FACTOR * exact_count / (exact_count + sum(noisy_counts.values())), 1.0)
+    return replace(state, kept_error_fraction=odds / (1 + odds), budget_weight_limit=weight_limit), fit
 
 
 def _has_sums(directive: Directive, output: str) -> bool:

@@ -28,6 +28,7 @@ from mtfed.model.encoders.trained_tensors import HashedMatrix
 from mtfed.model.evaluation import stack_heads
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.training import budget_bias
 from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
@@ -121,6 +122,14 @@ class BudgetRelease:
         for item, values in zip(paid_sums, noisy_parts, strict=True):
             unit = item.bound / factor
             store_sum(context, item, unit * values, noise_scale=unit * released.noise_scale)
+            if item.field == budget_bias.FIELD_NAME:
+                budget_bias.reweight_mean_error(
+                    context,
+                    item,
+                    unit * values,
+                    noise_scale=unit * released.noise_scale,
+                    subject_count=self._subject_counts[item.task],
+                )
         if gradients is None:
             result = create_untrained_result(context.statistics)
         else:
