@@ -168,14 +168,14 @@ class RowSampler:
         clip larger ones. A task's rows do not depend on the other tasks.
         """
         subject_draws, row_key = generator.random(len(self.index)), int(generator.integers(2**63))
-        tasks, selections = row_ratios, []
+        tasks, selections, initial_state = row_ratios, [], generator.bit_generator.state
         for task, row_ratio in row_ratios.items():
             factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
             row_counts = self.row_counts[task].clip(min=1)
             kept_fractions = self.count_weighted_rows(task, row_ratio) / row_counts
             row_weights = kept_fractions / row_ratio if row_ratio else 1 / row_counts
-            task_generator = np.random.default_rng([row_key, *task.encode()])
+            has_additions = False
             for label_class in self.classes[task]:
                 class_row_count = kept_fractions @ label_class.row_counts
                 probabilities = np.minimum(row_budget / class_row_count * kept_fractions, 1)
@@ -190,7 +190,9 @@ class RowSampler:
                 # The additions do not depend on the other draws, so they leave no bias.
                 if subject_fraction * probabilities[label_class.row_counts > 0].min() < 1:
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
-                    rows = np.union1d(rows, label_class.draw_subjects(count, task_generator))
+                    if not has_additions:  # Each task's start from one state, whatever the others have drawn.
+                        generator.bit_generator.state, has_additions = initial_state, True
+                    rows = np.union1d(rows, label_class.draw_subjects(count, generator))
                 subjects = self.index.find_subjects(rows)
                 inclusions = subject_fraction * probabilities[subjects]
                 inclusions += (1 - inclusions) * label_class.compute_probabilities(count, rows)
