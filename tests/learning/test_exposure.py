@@ -7,8 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning.directive import get_directive
+from mtfed.learning.weights import compute_noise_variances
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
+    CODE_COUNT,
     REGRESSION,
     create_federation,
     create_rows,
@@ -109,3 +112,18 @@ def test_a_cycle_after_revised_features_relies_less_on_the_unchanged_labels(tmp_
     if cycle.reason is not CycleReason.SHIFT:
         pytest.fail(f"the cycle's reason is {cycle.reason}, expected {CycleReason.SHIFT}")
     assert cycle.label_weights.get("days", 1) < 0.7
+
+
+@pytest.mark.parametrize("encoder", ["small", "40m", "tests.model.encoders:Custom"])
+def test_every_encoder_has_more_noise_for_a_rare_task_among_many_codes(tmp_path, encoder):
+    federation = create_federation(tmp_path, {"days": REGRESSION}, [create_rows(50, LABELS, seed=0)])
+
+    def compute_variance(code_count):
+        added = (FeatureSpec(code=f"added-{index}") for index in range(code_count - CODE_COUNT))
+        features = (*federation.definition.features, *added)
+        definition = replace(federation.definition, encoder=encoder, features=features)
+        return compute_noise_variances({"days": 800}, {"days": 200}, federation.state, 1.0, definition)[
+            "days"
+        ]
+
+    assert compute_variance(232) / compute_variance(40) == pytest.approx(6, abs=0.5)
