@@ -39,3 +39,11 @@ It is the difference of two random samples. Round 4 of seed 11 repeats the measu
 The class minimum adds 11 random positives to the batches. `Generator.choice` picks them by their position in the class, so with one positive fewer it picks others, and the two deltas differ by those rows and by all that follows from them.
 Another seed moves the delta three times as far, and the four differences at either site have no common part that they can resolve. An observer does not know the seed. Keyed draws would not change the delta's distribution, so the sampling stays as it is.
 The 52 with keyed draws is one draw, and is not explained. A site of that size draws about a tenth of its subjects, so a drawn one weighs several times as much.
+
+## A second attempt: clipped errors
+
+In the encoder's gradient, each row's centered error was clipped to a quarter of its task's limit, and the noise had 9 times its variance. The steps, the heads and the linear paths stayed as they are.
+One label then moved the delta by 0.12 to 0.31 at the five sites, which meets the aim, and by 8 and 10 at the two whose rows differ. That is a measurement of ordinary subjects, and still no bound.
+
+On the 12 natural sites with seed 61, the mean test score fell from .752 to .731. `sepsis_after_24h` lost .039, `sepsis_next_12h` .034, `record_over_48h` .021, and the others .005 to .014.
+It is not in the tree: it proves nothing, and costs a rare task seven times what it may lose. The expected failure stays.

@@ -23,6 +23,6 @@ The target is .65, so the variance is 0.6.
 **A failed option.** A fixed 0.8 failed three tests of `test_stacking.py`. With 180 sites, of which any 30 add all of the noise, a rare task's log risk erred by .53, against a limit of .4.
 The sites beyond the quorum already give the mean enough noise. So `FinishingState.constant_noise_variance` follows the last round's attendance: it is 0.33 at 1.5 quorums, and 0 from 4 quorums on. Those tests pass, with the constant noise in their sums.
 
-**Cost.** In a small federation, the noise in the mean of the four rounds that count has 2.3 times its former variance, and a comparison's has 1.6 times (calculated). On four cases of the acceptance benchmark, no head's skill moved by over .001.
+**Cost.** In a small federation, the noise in the mean of the four rounds that count has 2.3 times its former variance, and a comparison's has 1.6 times (calculated). On four cases of the acceptance benchmark, no head's skill moved by over .001. With the [training head's noise](training-head-without-noise.md), the 12 natural sites score .7527 and .7522 with seeds 61 and 62, against .7524 and .7540.
 
 **Test.** `test_the_mean_of_five_rounds_keeps_the_noise_of_one`.
