@@ -9,3 +9,5 @@ Found by an independent test of training, with 7 sites of which one or two have 
 
 **Fix.** The head records each site's share of the weight in its bias. A member that it lacks marks it, and that member's update starts a cycle. A site with a privacy budget counts
 with its noisy count, because its registered one measures only its precision. This also covers a site that leaves in a cycle's first rounds, which `attendance.py` cannot correct: the head says so until the site returns.
+
+The cycle of a new site then raised a false alert, "its R² is 0.535, against 0.673", because the earlier score lacked that site at the same `coverage`. Such a cycle now drops the earlier score. `test_a_score_that_lacked_a_new_site_raises_no_alert_after_its_cycle` shows it.

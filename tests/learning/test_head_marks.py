@@ -6,6 +6,7 @@
 import pytest
 
 from mtfed.learning.directive import get_state
+from mtfed.learning.served_metrics import list_task_alerts
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy, PrivacyBudget
 from tests.learning.histories import HIGH_RISK_SITES, SITE_IDS, History, run_random_history
@@ -61,6 +62,16 @@ def test_a_new_site_marks_the_heads_until_its_cycle_has_ended(history):
     assert {head.mismatches for head in history.federation.manifest.heads.values()} == {("sites",)}
     history.run_until_idle()
     assert (history.reasons, history.get_states()) == ([CycleReason.START, CycleReason.RETURN], CONVERGED)
+
+
+def test_a_score_that_lacked_a_new_site_raises_no_alert_after_its_cycle(tmp_path):
+    history = History(tmp_path, ["stay"], subject_count=3000)
+    for site_id in HIGH_RISK_SITES:
+        history.exclude_site(site_id)
+    history.run_until_idle()
+    history.return_sites()
+    history.run_until_idle()
+    assert history.get_states() == {"stay": "converged"} and not list_task_alerts(history.federation.manifest)
 
 
 def test_a_task_that_was_removed_in_the_first_cycle_returns_stale(history):

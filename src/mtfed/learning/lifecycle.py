@@ -112,9 +112,11 @@ def _select_cycle(state: LearnerState, context: PlanningContext) -> LearnerState
     """Return `state` with the cycle of the next round, which may be a new one."""
     if reason := find_reason(state, context):
         accepts_fall = reason is CycleReason.REQUEST and state.incumbent is None
+        joined_tasks = state.cycle.unfitted_shares if state.cycle else {}  # Their scores lack some sites.
+        incomparable_tasks = [task for task in state.validations if accepts_fall or joined_tasks.get(task)]
         state = _start_cycle(state, context, create_cycle(state, context, reason))
         if not state.is_migrating:
-            state = expire_validations(state, keeps_references=not accepts_fall)
+            state = expire_validations(state, incomparable_tasks=incomparable_tasks)
     else:
         # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
         assert state.cycle is not None

@@ -5,7 +5,7 @@ that no longer changes. See journal/validation-reports.md.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -36,11 +36,17 @@ def select_validation_scope(state: LearnerState, task: str) -> ValidationScope:
     return "loss_change" if item.loss_check and item.loss_check.is_due else "change_flag"
 
 
-def expire_validations(state: LearnerState, *, keeps_references: bool = True) -> LearnerState:
-    """Have the sites report again, because the served model or the data has changed."""
+def expire_validations(state: LearnerState, *, incomparable_tasks: Collection[str] = ()) -> LearnerState:
+    """Have the sites report again, because the served model or the data has changed.
+
+    `incomparable_tasks` lose the score against which a fall is measured.
+    """
     validations = {
         task: replace(
-            item, is_current=False, loss_check=None, reference=item.reference if keeps_references else None
+            item,
+            is_current=False,
+            loss_check=None,
+            reference=None if task in incomparable_tasks else item.reference,
         )
         for task, item in state.validations.items()
     }
