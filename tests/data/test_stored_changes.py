@@ -42,7 +42,6 @@ def test_an_erasure_leaves_a_linked_delta_partition_readable(tmp_path):
     assert row_count >= 9
 
 
-@mark_known_issue("a stored row that an append moves keeps its batch number")
 def test_an_undo_moves_a_diagnosis_back_from_the_undone_discharge(tmp_path):
     (patient,) = create_patients(1)
     patient.stays[0].has_sepsis, directory = True, tmp_path / "meds"
