@@ -32,4 +32,4 @@ direction.
 
 **Cost.** See [the order of imports](order-of-imports.md).
 
-**Tests.** `test_record_versions.py`, and the OMOP and FHIR kinds of `test_import_order.py`.
+**Tests.** `test_record_versions.py`, `test_an_undo_moves_a_diagnosis_back_from_the_undone_discharge`, and the OMOP and FHIR kinds of `test_import_order.py`.

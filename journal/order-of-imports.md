@@ -40,7 +40,29 @@ file of only corrections that changes another correction asks, since no sign can
 
 ## Cost
 
-The figures are under "Measurements".
+`benchmarks/nightly_import.py` with 25,000 stays (5 million events), alternately three times, on 2 threads of an overloaded machine, so
+only CPU time is comparable. The code had small changes between the runs. A million stays, and the time of a late import, were not measured.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Import | 40 to 48 s | 36 to 45 s |
+| Nightly append, 9 runs | 12.6 to 15.9 s, median 14.8 | 11.0 to 18.2 s, median 15.6 |
+| `undo` | 5.8 to 6.4 s | 5.3 to 6.9 s |
+| Peak memory of an append | 1.0 to 1.2 GB | 1.0 to 1.2 GB |
+| Disk after three nights | 56 MB | 56 MB |
+
+The MIMIC-IV demo's samples, one run each, give the same events as 0.5.0, also after appending to its directory:
+
+| | OMOP, 310,060 events | FHIR, 71,147 events |
+|---|---|---|
+| Import, CPU | 7.1 s, now 8.3 s | 6.5 s, now 7.0 s |
+| Appending all of it again as a newer export | 10.4 s, now 14.7 s | 7.6 s, now 9.4 s |
+| Disk | 2.2 MB, now 5.1 MB: its row identifiers are random 64-bit numbers | 2.3 MB, now 2.5 MB |
+| Journal of that append | 20 kB | 130 kB, for the resources without events |
+
+The first journal had no exceptions. One stored row that an export omitted then made it copy all rows of that subject, 1.1 MB in the FHIR
+sample. Repeating a known OMOP export in a directory of 0.5.0 adds 5 MB once, because it gives each patient's sex a `result_id`. A FHIR
+append also reads six columns of every stored file, which takes longer as the directory grows.
 
 More questions: a backlog that was copied in reverse order, and a second correction of one result in a file of only corrections, need
 `--export-order newer` if they change a result. Four tests of such sequences now pass it. `batch.json` has format 2.
@@ -48,4 +70,5 @@ More questions: a backlog that was copied in reverse order, and a second correct
 ## Tests
 
 `test_import_order.py` permutes, repeats, undoes and kills imports of six kinds of export, and compares each prediction time with one
-import of the last versions. `test_corrections.py` has each case above. The deleted tests of missed exports are back in `test_append.py`.
+import of the last versions. Two of its first 36 sequences failed. One showed that a result with an earlier `known_time` was taken for a
+correction. The other was the undecidable case above, so each generated day now keeps one result unchanged. `test_corrections.py` has each case above. The deleted tests of missed exports are back in `test_append.py`.
