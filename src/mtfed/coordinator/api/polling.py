@@ -208,7 +208,7 @@ class Polling:
     async def _find_assignment(self, site: AuthenticatedSite, handled_round: int) -> Assignment | None:
         if (plan := await self._find_plan(site, handled_round)) is None:
             return None
-        seconds_remaining = self._view.get_seconds_remaining(plan)
+        seconds_remaining = self._monitor.get_seconds_remaining(plan, site.site_id)
         return create_assignment(plan, site.site_id, seconds_remaining=seconds_remaining)
 
     def _get_expected_idle_seconds(self) -> float | None:

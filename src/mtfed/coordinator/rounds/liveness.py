@@ -30,6 +30,8 @@ SILENCE_TIMEOUT_SECONDS = 13.0
 RECONNECT_TIMEOUT_SECONDS = 3.0
 """A site is absent this long after its connection closed, unless it has reached any replica again."""
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
+DOWNLOAD_PHASES = (Phase.DOWNLOADING, Phase.CATCHING_UP)
+_SHORT_DOWNLOAD_SECONDS = 3.0
 _STARTUP_PHASES = (Phase.CONNECTING, Phase.LOADING, Phase.LONG_LOAD)
 _ROUND_PHASES = (Phase.TRAINING, Phase.UPLOADING)
 _TRAINING_DECLINE_REASONS = (
@@ -107,6 +109,8 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """A decaying maximum of `uplink_kilobits_per_second`, which a busy replica lowers for every site."""
     overrun: tuple[int, float] = (0, 0.0)
     """The last round during which it worked on an earlier one, and that round's age when it last did."""
+    download: tuple[int, float] = (0, 0.0)
+    """The same for a download, other than a short one of the latest step."""
 
     @property
     def sent_at(self) -> float:
@@ -155,6 +159,8 @@ class RoundContext:
     """When the first site returned after the outage. Until then a gateway may not have noticed its end."""
     disturbed_at: float = -math.inf
     """The last time at which a replica was late, so that it may have had requests that this one lacks."""
+    snapshot_size: int = 0
+    """That of the latest version."""
 
     @property
     def may_hide_sites(self) -> bool:
@@ -236,6 +242,7 @@ class LivenessTable:
             installed_version=installed_version,
             catch_up_round=context.round_number if is_catching_up else previous.catch_up_round,
             overrun=overrun,
+            download=_update_download(previous, phase, installed_version, context),
             uplink_kilobits_per_second=rate,
             peak_kilobits_per_second=max(decay * previous.peak_kilobits_per_second, rate or 0.0),
             observer_id=self.observer_id,
@@ -413,6 +420,18 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
         and process.expires_at > context.outage_started_at
     )
     return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
+
+
+def _update_download(
+    previous: ProcessRecord, phase: Phase, installed_version: int | None, context: RoundContext
+) -> tuple[int, float]:
+    """A download lasts until the first request in another phase."""
+    age_seconds = context.now - context.round_opened_at
+    was_downloading = previous.phase in DOWNLOAD_PHASES and context.now < previous.expires_at
+    is_behind = installed_version is None or installed_version < context.latest_version - 1
+    if (phase in DOWNLOAD_PHASES or was_downloading) and (is_behind or age_seconds > _SHORT_DOWNLOAD_SECONDS):
+        return context.round_number, age_seconds
+    return previous.download
 
 
 def _estimate_transfer_seconds(size: int, kilobits_per_second: int | None) -> float:

@@ -7,13 +7,14 @@ delays training, it is present only until its next request is overdue. See journ
 import math
 
 from mtfed.coordinator.rounds.liveness import (
+    DOWNLOAD_PHASES,
     Backoff,
     LivenessTable,
     ProcessRecord,
     RoundContext,
     is_running,
 )
-from mtfed.protocol.site_api import Phase
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 
 READINESS_TOLERANCE_SECONDS = 3.0
 """A process that is ready this long after the start of a round delays it by at most as much."""
@@ -36,15 +37,37 @@ _MAXIMUM_BACKOFF_SECONDS = 3600.0
 
 def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: float) -> bool:
     """Whether a running `process` owes the open round an update. It must have been ready by `cutoff_time`."""
-    has_answered = (
-        process.handled_round >= context.round_number or process.declined_round == context.round_number
-    )
-    if has_answered or process.phase is Phase.STALLED:
+    if _has_answered(process, context) or process.phase is Phase.STALLED:
         return False
     if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
         return True
     is_ready = process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING
     return is_ready and process.phase is not Phase.CATCHING_UP
+
+
+def get_download_deadline(process: ProcessRecord, context: RoundContext, *, deadline_seconds: float) -> float:
+    """Return the round's age until which a head can wait for `process` because of its download, or else 0.
+
+    A download that takes over half of the time until the deadline is followed by the whole time.
+    """
+    round_number, ended_at = process.download
+    if round_number != context.round_number or _has_answered(process, context):
+        return 0.0
+    if process.phase is Phase.STALLED or not is_running(process, context):
+        return 0.0
+    if process.phase in DOWNLOAD_PHASES:
+        ended_at = context.now - context.round_opened_at
+    seconds = deadline_seconds + (ended_at if ended_at > deadline_seconds / 2 else 0.0)
+    return min(seconds, get_longest_round_seconds(context, deadline_seconds=deadline_seconds))
+
+
+def get_longest_round_seconds(context: RoundContext, *, deadline_seconds: float) -> float:
+    """It covers a snapshot on the slowest link, so that an endless download cannot stop the training."""
+    return 2 * deadline_seconds + context.snapshot_size / SLOWEST_BYTES_PER_SECOND
+
+
+def _has_answered(process: ProcessRecord, context: RoundContext) -> bool:
+    return process.handled_round >= context.round_number or process.declined_round == context.round_number
 
 
 def is_responsive(process: ProcessRecord, context: RoundContext) -> bool:

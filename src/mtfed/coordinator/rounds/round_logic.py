@@ -18,6 +18,7 @@ from mtfed.coordinator.rounds import presence
 from mtfed.coordinator.rounds.key_holders import compute_answer_timeout, needs_answers
 from mtfed.coordinator.rounds.liveness import Backoff, LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.coordinator.rounds.pace import PaceHistory, RoundPace
+from mtfed.learning.directive import get_directive
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT, KeyHolder
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
@@ -73,6 +74,8 @@ class RoundMachine:
         self._wait_seconds: dict[str, float] = {}
         """How long the round has waited for each site since its last receipt or this replica's outage."""
         self._slow_sites: set[str] = set()
+        self._downloading_sites: set[str] = set()
+        """Those for whose download the round has stayed open."""
         self._scanned_at = -math.inf
         self._cutoff_time = self._running_count = math.inf
         """They are known from the encoder quorum on."""
@@ -97,7 +100,7 @@ class RoundMachine:
 
         Without its encoder quorum it stays open for sites that may return, unless the administrator has
         changed something, so that the next round would have a lower one or a migrated model. An outage
-        or an overload of this replica postpones its end.
+        or an overload of this replica postpones its end. So does a download, if a head needs its site.
         """
         age_seconds = context.now - context.round_opened_at
         started_at = max(self._last_receipt_at, context.outage_ended_at, context.round_opened_at)
@@ -118,12 +121,56 @@ class RoundMachine:
             self._wait_seconds |= dict.fromkeys(site_ids, context.now - started_at)
             self._slow_sites.update(site_id for site_id in site_ids if self._is_slow(site_id, context))
             return None
+        if (site_ids := self._list_downloading_sites(context)) and not (
+            is_scan_due and has_outdated_quorums()
+        ):
+            self._wait_seconds |= dict.fromkeys(site_ids, context.now - started_at)
+            self._downloading_sites.update(site_ids)
+            return None
         return self._create_seal(context, context.now - started_at)
 
     def list_awaited_sites(self, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for. It takes time in proportion to the members."""
         cutoff_time = self._compute_cutoff_time(self._list_running_processes(context), context)
-        return [site_id for site_id in self._missing_sites if self._is_awaited(site_id, context, cutoff_time)]
+        downloading = set(self._list_downloading_sites(context))
+        return [
+            site_id
+            for site_id in self._missing_sites
+            if site_id in downloading or self._is_awaited(site_id, context, cutoff_time)
+        ]
+
+    def get_download_extension(self, site_id: str, context: RoundContext) -> float:
+        """Return for how much longer the round would wait for the site because of its download."""
+        seconds = self._get_download_seconds(site_id, context)
+        return seconds if seconds and not get_directive(self.plan).cycle.has_ended else 0.0
+
+    def _get_download_seconds(self, site_id: str, context: RoundContext) -> float:
+        if not self._lacks_head_quorum(site_id) or self._is_revoked(site_id):
+            return 0.0
+        if self._table.get_backoff(site_id).ends_at > context.round_opened_at:
+            return 0.0
+        deadlines = (
+            presence.get_download_deadline(
+                item, context, deadline_seconds=self.plan.settings.deadline_seconds
+            )
+            for item in self._table.list_processes([site_id])
+            if not (self._is_continuous and presence.is_lost(item, context))
+        )
+        return max(max(deadlines, default=0.0) - (context.now - context.round_opened_at), 0.0)
+
+    def _list_downloading_sites(self, context: RoundContext) -> list[str]:
+        """Return the sites with a download extension, for each head whose quorum they would complete."""
+        site_tasks = {
+            site_id: self.plan.members[site_id].label_counts
+            for site_id in self._missing_sites
+            if site_id not in self._delivered_sites and self._get_download_seconds(site_id, context)
+        }
+        counts = Counter(task for tasks in site_tasks.values() for task in tasks)
+        quorums, receipt_counts = self.plan.quorums.heads, self._head_receipt_counts
+        short_tasks = {task for task in counts if 0 < quorums[task] - receipt_counts[task] <= counts[task]}
+        if not short_tasks or get_directive(self.plan).cycle.has_ended:
+            return []
+        return [site_id for site_id, tasks in site_tasks.items() if not short_tasks.isdisjoint(tasks)]
 
     def decide_finish(
         self,
@@ -166,9 +213,17 @@ class RoundMachine:
 
     def _create_seal(self, context: RoundContext, elapsed_seconds: float) -> Seal:
         backoffs = {}
-        is_past_deadline = context.now - context.round_opened_at >= self.plan.settings.deadline_seconds
+        age_seconds, deadline_seconds = (
+            context.now - context.round_opened_at,
+            self.plan.settings.deadline_seconds,
+        )
+        is_past_deadline = age_seconds >= deadline_seconds
+        is_past_limit = age_seconds >= presence.get_longest_round_seconds(
+            context, deadline_seconds=deadline_seconds
+        )
         for site_id, seconds in self._wait_seconds.items():
             is_slow = self._is_slow(site_id, context) and self._pace.is_always_slow(site_id)
+            is_slow |= is_past_limit and site_id in self._downloading_sites
             if backoff := presence.compute_backoff(
                 self._table,
                 site_id,

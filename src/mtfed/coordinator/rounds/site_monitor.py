@@ -149,6 +149,7 @@ class SiteMonitor:
             has_unreachable_peer=bool(self._unreachable_peers),
             reconnected_at=min(reconnected_at, self._outage[1] + _MAXIMUM_GATEWAY_SECONDS),
             disturbed_at=self._disturbed_at,
+            snapshot_size=view.round.latest.snapshot_size,
         )
 
     def record_delay(self, seconds: float) -> None:
@@ -240,6 +241,14 @@ class SiteMonitor:
         if (view.round.round_number, view.round.state) == (plan.round_number, RoundState.OPEN):
             self._machine.record_receipts(view.receipts, context)
         return self._machine
+
+    def get_seconds_remaining(self, plan: RoundPlan, site_id: str) -> float:
+        """Return the site's time for the open round, which a long download may have extended."""
+        seconds = self._view.get_seconds_remaining(plan)
+        if any(process.download[0] == plan.round_number for process in self.table.list_processes([site_id])):
+            context = self.get_context()
+            return max(seconds, self.get_machine(plan, context).get_download_extension(site_id, context))
+        return seconds
 
     def list_awaited_sites(self, plan: RoundPlan, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for."""
