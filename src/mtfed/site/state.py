@@ -156,6 +156,7 @@ class SiteState:
         self.activity_path = directory / "activity.msgpack"
         self.model_directory = directory / "models"
         self.download_directory = directory / "downloads"
+        self.initial_weights_directory = directory / "initial"
         self.task_definitions_directory = directory / "definitions"
         self.rules_path = directory / "rules.toml"
         self.schema_history_path = directory / "schemas.msgpack"

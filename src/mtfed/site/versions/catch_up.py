@@ -9,10 +9,13 @@ import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from mtfed.codec import UNCHANGED_STEP_HASH, Model, apply_step, parse_model
+from mtfed.protocol.base import decode
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, VerificationError
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
-from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
+from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT, Artifact
 from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
@@ -56,6 +59,7 @@ def choose_snapshot(
 class CatchUp:
     def __init__(self, client: SiteClient, store: ModelStore, directory: Path, *, thread_count: int) -> None:
         self._client = client
+        self._initial_weights = store.initial_weights
         self._store = store
         self._definition = store.definition
         self._directory = directory
@@ -65,6 +69,8 @@ class CatchUp:
     async def advance_version(self, latest: VersionRecord) -> None:
         """Move toward the verified `latest`. It may return before that, to be called with a newer one."""
         loaded, known = self._store.loaded, self._client.egress.known_version
+        if loaded is not None and loaded.version == 0 and self._definition.has_initial_snapshot:
+            await asyncio.to_thread(self._initial_weights.store_snapshot, loaded.model_hash, loaded.model)
         # One step that changes the installed model as announced shows by itself that it descends from it.
         is_next = known and loaded and loaded.version == known.version == latest.version - 1
         if not is_next or latest.step_hash == UNCHANGED_STEP_HASH:
@@ -83,19 +89,22 @@ class CatchUp:
         if base_version is None and not costs:
             self._missing_snapshots.clear()  # The next attempt asks for each of them again.
         records, snapshots = [latest], dict[int, VersionRecord]()
+        priced_records = await self._discount_held_steps(records) if costs else [latest]
         while True:
-            snapshot_version = choose_snapshot(base_version, costs, records)
+            snapshot_version = choose_snapshot(base_version, costs, priced_records)
             start_version = (base_version if snapshot_version is None else snapshot_version) or 0
             if snapshot_version is not None and snapshot_version not in snapshots:
                 # A migration may have changed the size since, which the estimate does not know.
                 snapshots[snapshot_version] = await self._get_record(snapshot_version, records)
-                costs[snapshot_version] += snapshots[snapshot_version].snapshot_size - latest.snapshot_size
+                if costs[snapshot_version]:
+                    costs[snapshot_version] += (
+                        snapshots[snapshot_version].snapshot_size - latest.snapshot_size
+                    )
                 continue
             if (count := min(records[0].version - start_version - 1, MAXIMUM_VERSION_COUNT)) <= 0:
                 break
-            records[:0] = await self._client.list_versions(
-                self._definition, records[0].version - count, count
-            )
+            page = await self._client.list_versions(self._definition, records[0].version - count, count)
+            records[:0], priced_records[:0] = page, await self._discount_held_steps(page)
         if snapshot_version is None:
             await self._follow_steps(records)
         else:
@@ -103,6 +112,33 @@ class CatchUp:
         if self._store.has_version(latest):
             self._missing_snapshots.clear()
             shutil.rmtree(self._directory, ignore_errors=True)
+
+    async def _discount_held_steps(self, records: Sequence[VersionRecord]) -> list[VersionRecord]:
+        """Return `records` with a `step_size` of 0 for each step that needs no download."""
+        may_have_step = self._initial_weights.may_have_step
+        return await asyncio.to_thread(
+            lambda: [replace(record, step_size=0) if may_have_step(record) else record for record in records]
+        )
+
+    async def _obtain_artifact(self, record: VersionRecord, artifact: Artifact, path: Path) -> None:
+        """Write the verified step or snapshot to `path`. Initial weights are downloaded only once."""
+        is_step = artifact == "step"
+        digest, size = (
+            (record.step_hash, record.step_size) if is_step else (record.model_hash, record.snapshot_size)
+        )
+        assert digest is not None
+
+        def write_held_artifact() -> bool:
+            if (data := self._initial_weights.find_artifact(record)) is not None:
+                with translate_write_errors(path):
+                    path.write_bytes(data)
+            return data is not None
+
+        may_be_held = self._initial_weights.may_have_step(record) if is_step else record.version == 0
+        if not (may_be_held and await asyncio.to_thread(write_held_artifact)):
+            await self._client.download_artifact(record.version, artifact, path, digest=digest, size=size)
+            if is_step:
+                await asyncio.to_thread(self._initial_weights.store_step, record, path)
 
     async def _verify_lineage(self, target: VersionRecord) -> None:
         """Raise `DivergedHistoryError` if the history that leads to `target` lacks the installed version."""
@@ -128,15 +164,20 @@ class CatchUp:
             # The last of consecutive validation rounds stands for all of them.
             and not (successor and record.step_hash == successor.step_hash == UNCHANGED_STEP_HASH)
         ]
-        link_lock = asyncio.Lock()
+        active_downloads: set[asyncio.Event] = set()
 
         async def download_step(record: VersionRecord) -> tuple[VersionRecord, Path]:
-            assert record.step_hash is not None
-            path = self._directory / f"step-{record.version}-{record.step_hash}"
-            async with link_lock if record.step_size > _SMALL_STEP_SIZE else contextlib.nullcontext():
-                await self._client.download_artifact(
-                    record.version, "step", path, digest=record.step_hash, size=record.step_size
-                )
+            path = self._get_step_path(record)
+            # A large step has the link to itself, and may follow from an earlier migration.
+            earlier_downloads = list(active_downloads) if record.step_size > _SMALL_STEP_SIZE else []
+            active_downloads.add(has_ended := asyncio.Event())
+            try:
+                for download in earlier_downloads:
+                    await download.wait()
+                await self._obtain_artifact(record, "step", path)
+            finally:
+                has_ended.set()
+                active_downloads.remove(has_ended)
             return record, path
 
         async with contextlib.aclosing(map_concurrently(download_step, pending)) as downloads:
@@ -157,6 +198,8 @@ class CatchUp:
         costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, *older_versions), latest.snapshot_size)
         for path in self._directory.glob("snapshot-*"):
             costs[int(path.name.split("-")[1])] = latest.snapshot_size - path.stat().st_size
+        if base_version is None and self._initial_weights.has_snapshot():
+            costs[0] = 0
         lowest_version = 0 if base_version is None else base_version + 1
         return {
             version: cost
@@ -178,18 +221,32 @@ class CatchUp:
             if other != path:
                 other.unlink()
         try:
-            await self._client.download_artifact(
-                record.version, "snapshot", path, digest=record.model_hash, size=record.snapshot_size
-            )
+            await self._obtain_artifact(record, "snapshot", path)
         except RequestError as error:
             if error.code != ErrorCode.NOT_FOUND:
                 raise
             self._missing_snapshots.add(record.version)
             return
         model = await run_computation(lambda: parse_model(self._definition.layout, path.read_bytes()))
+        if model.in_force.specification is not None:
+            await self._fetch_skipped_migrations(record)
         await self._store.install_version(record, model, "snapshot")
         await self._store.wait_until_saved()
         path.unlink()
+
+    async def _fetch_skipped_migrations(self, record: VersionRecord) -> None:
+        """Keep the held initial weights usable after the snapshot of `record`."""
+        base_version = self._initial_weights.find_base_version()
+        while base_version is not None and record.version > base_version:
+            path = self._directory / f"manifest-{record.version}-{record.site_manifest_hash}"
+            await self._client.download_manifest(record, path)
+            manifest = decode(path.read_bytes(), Manifest)
+            if manifest.is_migration:
+                await self._obtain_artifact(record, "step", self._get_step_path(record))
+            record = await self._get_record(manifest.specification_version - manifest.is_migration, ())
+
+    def _get_step_path(self, record: VersionRecord) -> Path:
+        return self._directory / f"step-{record.version}-{record.step_hash}"
 
     async def _apply_step(
         self, parent: Model, record: VersionRecord, path: Path, *, verifies_model: bool

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import logging
 import os
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from typing import get_args
 
-from mtfed.codec import iterate_snapshot_parts
+from mtfed.codec import hash_model, iterate_snapshot_parts
 from mtfed.protocol.errors import MtfedError, StorageError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.runtime.concurrency import cancel_tasks
@@ -19,6 +21,7 @@ from mtfed.site.versions.store import InstalledVersion, LoadedModel, ModelStore,
 from mtfed.storage.files import create_directory, remove_path, write_atomically
 
 _MAXIMUM_BACKOFF_SECONDS = 60
+_CATCH_UP_POLL_SECONDS = 0.1
 _logger = logging.getLogger(__name__)
 
 
@@ -122,8 +125,8 @@ class VersionRetainer:
                 await asyncio.to_thread(create_directory, target.directory)  # It may hold partial downloads.
                 for path in (target.record_path, target.manifest_path):
                     path.unlink(missing_ok=True)
-                base = await asyncio.to_thread(self._find_base, tags.epoch, target.version)
-                store = ModelStore(self._store.definition, base)
+                base = await self._select_base(tags.epoch, record)
+                store = ModelStore(self._state, self._store.definition, base)
                 catch_up = CatchUp(self._idle_client, store, target.directory / "downloads", thread_count=1)
                 while store.loaded is None or not store.has_version(record):
                     await catch_up.advance_version(record)
@@ -133,16 +136,43 @@ class VersionRetainer:
                 _logger.info("retained the tagged version %d", target.version)
         self._remove_other_versions("tagged", targets)
 
-    def _find_base(self, epoch: int, version: int) -> LoadedModel | None:
-        """Return the newest local model that is not newer than `version`."""
-        if (loaded := self._store.loaded) is not None and loaded.version <= version:
+    async def _select_base(self, epoch: int, record: VersionRecord) -> LoadedModel | None:
+        """Return a local model that has the hash of `record`, or else the newest one before it.
+
+        It lets the site's own catch-up pass the version first, which would download the same weights.
+        """
+        predecessor = None
+        while (loaded := self._store.loaded) is None or loaded.version < record.version:
+            if loaded is not None and loaded.model_hash == record.model_hash:
+                break
+            predecessor = loaded or predecessor
+            await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
+        return await asyncio.to_thread(self._find_base, epoch, record, loaded, predecessor)
+
+    def _find_base(
+        self, epoch: int, record: VersionRecord, loaded: LoadedModel, predecessor: LoadedModel | None
+    ) -> LoadedModel | None:
+        if loaded.model_hash == record.model_hash:
             return loaded
-        for base in list_retained_versions(self._state, "tagged", epoch):
+        incumbent = dataclasses.replace(loaded.model, challenger=None)
+        if loaded.model.challenger is not None and hash_model(incumbent) == record.model_hash:
+            return LoadedModel(record.version, record.model_hash, incumbent)
+        retained = [
+            item for kind in get_args(Kind) for item in list_retained_versions(self._state, kind, epoch)
+        ]
+
+        def has_model(item: RetainedVersion) -> bool:
+            return (stored := item.read_record()) is not None and stored.model_hash == record.model_hash
+
+        versions = range(predecessor.version + 1 if predecessor else 0, record.version)
+        older = sorted(
+            (item for item in retained if item.version in versions), key=lambda item: -item.version
+        )
+        for base in (*filter(has_model, retained), *older):
             with contextlib.suppress(FileNotFoundError, VerificationError):
-                if base.version < version:
-                    record, _, model = base.read_contents()
-                    return LoadedModel(base.version, record.model_hash, model)
-        return None
+                stored, _, model = base.read_contents()
+                return LoadedModel(base.version, stored.model_hash, model)
+        return predecessor
 
     async def _complete_version(self, target: RetainedVersion, record: VersionRecord) -> None:
         await self._client.download_manifest(record, target.manifest_path)

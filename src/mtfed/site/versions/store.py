@@ -22,6 +22,7 @@ from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
 from mtfed.site.state import SiteState, StateFile, StateVersion, read_recomputable_file
 from mtfed.site.versions.anchors import select_anchor_versions
+from mtfed.site.versions.initial_weights import InitialWeights
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import create_directory
 
@@ -95,7 +96,8 @@ def create_model_key(version: int, model_hash: Digest) -> BlobKey:
 class ModelStore:
     """The destination of a catch-up. It holds one model in memory."""
 
-    def __init__(self, definition: Definition, loaded: LoadedModel | None = None) -> None:
+    def __init__(self, state: SiteState, definition: Definition, loaded: LoadedModel | None = None) -> None:
+        self.initial_weights = InitialWeights(state, definition)
         self.definition = definition
         self.loaded = loaded
 
@@ -122,7 +124,7 @@ class VersionStore(ModelStore):
     """
 
     def __init__(self, state: SiteState, definition: Definition, egress: Egress) -> None:
-        super().__init__(definition)
+        super().__init__(state, definition)
         self.installed: InstalledVersion | None = None
         self._state = state
         self._egress = egress
