@@ -290,6 +290,9 @@ class AdminClient(Archive):
         return result.former_tag_version
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
+        """A broken download resumes, for as long as each series of attempts receives more of it."""
+        received, highest_size = bytearray(), 0
+
         async def fetch_verified_blob(url: str, headers: dict[str, str]) -> bytes:
             data = await fetch_bytes(
                 self._session,
@@ -297,17 +300,24 @@ class AdminClient(Archive):
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
                 headers=headers,
                 timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+                received=received,
             )
+            received.clear()
             if hash_bytes(data) != key.digest:
                 raise UnavailableError(f"{url}: blob {key} does not match its hash")
             return data
 
-        try:
-            return await self._run_with_failover(fetch_verified_blob)
-        except RequestError as error:
-            if error.code is ErrorCode.NOT_FOUND:
-                return None
-            raise
+        while True:
+            try:
+                return await self._run_with_failover(fetch_verified_blob)
+            except RequestError as error:
+                if error.code is ErrorCode.NOT_FOUND:
+                    return None
+                raise
+            except UnavailableError:
+                if len(received) <= highest_size:
+                    raise
+                highest_size = len(received)
 
     async def list_retained_versions(self, records: Sequence[VersionRecord]) -> list[int]:
         """They are the last `retained_round_count` of this epoch, or fewer just after that was raised."""

@@ -71,10 +71,26 @@ async def fetch_bytes(
     maximum_size: int,
     headers: Mapping[str, str] = {},
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    received: bytearray | None = None,
+    on_chunk: Callable[[], None] = lambda: None,
 ) -> bytes:
-    """GET `url` into memory. The caller verifies the contents."""
+    """GET `url` into memory. The caller verifies the contents.
+
+    `received` collects the bytes. After an `UnavailableError`, pass it again to resume at any replica.
+    """
+    received = bytearray() if received is None else received
+    if offset := max(0, len(received) - 1):
+        headers = {**headers, "Range": f"bytes={offset}-"}
     async with _send_request(session, url, None, headers, timeout_seconds) as response:
-        return await _read_body(response, maximum_size, timeout_seconds)
+        if response.status == 416:
+            received.clear()
+        del received[_read_range(response, offset)[0] :]
+        while chunk := await _read_chunk(response, timeout_seconds):
+            if len(received) + len(chunk) > maximum_size:
+                raise FormatError(f"the response exceeds {maximum_size} bytes")
+            received += chunk
+            on_chunk()
+    return bytes(received)
 
 
 async def download_file(
@@ -98,18 +114,10 @@ async def download_file(
     offset = max(0, path.stat().st_size - 1) if path.exists() else 0
     if offset or segment_size:
         headers = {**headers, "Range": f"bytes={offset}-{offset + segment_size if segment_size else ''}"}
-    total_size = 0
     async with _send_request(session, url, None, headers, timeout_seconds) as response:
         if response.status == 416:
             path.unlink(missing_ok=True)
-            raise FormatError(f"the partial file is longer than the resource ({offset + 1} bytes)")
-        if response.status == 206:
-            match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
-            if match is None or int(match[1]) != offset:
-                raise FormatError(f"Content-Range does not start at the requested offset {offset}")
-            total_size = int(match[2])
-        else:
-            offset = 0
+        offset, total_size = _read_range(response, offset)
         while chunk := await _read_chunk(response, timeout_seconds):
             if offset + len(chunk) > maximum_size:
                 raise FormatError(f"the response exceeds {maximum_size} bytes")
@@ -121,6 +129,18 @@ async def download_file(
         if offset < total_size and not segment_size:
             raise FormatError(f"the response ends after {offset} of {total_size} bytes")
     return offset >= total_size
+
+
+def _read_range(response: aiohttp.ClientResponse, offset: int) -> tuple[int, int]:
+    """Return the body's offset and the resource's size, or zeros if the body is the whole resource."""
+    if response.status == 416:
+        raise FormatError(f"the partial file is longer than the resource ({offset + 1} bytes)")
+    if response.status != 206:
+        return 0, 0
+    match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
+    if match is None or int(match[1]) != offset:
+        raise FormatError(f"Content-Range does not start at the requested offset {offset}")
+    return offset, int(match[2])
 
 
 def _write_chunk(path: Path, offset: int, chunk: bytes) -> None:

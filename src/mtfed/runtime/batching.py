@@ -26,7 +26,7 @@ class Batcher(Generic[ItemT, ResultT]):
     ) -> None:
         """`process_batch` returns one result for each item. At most `maximum_batch_count` calls overlap."""
         self._process_batch = process_batch
-        self._maximum_batch_size = maximum_batch_size
+        self.maximum_batch_size = maximum_batch_size
         self._slots = asyncio.Semaphore(maximum_batch_count)
         self._queue: deque[tuple[ItemT, int, asyncio.Future[ResultT]]] = deque()
         self._queued_size = 0
@@ -45,7 +45,7 @@ class Batcher(Generic[ItemT, ResultT]):
 
     async def _dispatch_batches(self) -> None:
         while self._queue:
-            if self._queued_size < self._maximum_batch_size:
+            if self._queued_size < self.maximum_batch_size:
                 await asyncio.sleep(self._started_at + _INTERVAL_SECONDS - time.monotonic())
             await self._slots.acquire()
             self._started_at = time.monotonic()
@@ -57,7 +57,7 @@ class Batcher(Generic[ItemT, ResultT]):
         """An item that exceeds the maximum size is a batch by itself."""
         batch: dict[asyncio.Future[ResultT], ItemT] = {}
         batch_size = 0
-        while self._queue and (not batch or batch_size + self._queue[0][1] <= self._maximum_batch_size):
+        while self._queue and (not batch or batch_size + self._queue[0][1] <= self.maximum_batch_size):
             item, size, future = self._queue.popleft()
             self._queued_size -= size
             if not future.cancelled():

@@ -59,6 +59,8 @@ _FAILBACK_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _IDLE_SEGMENT_SIZE = 128 * 1024
 """At most this many bytes of a background download are in flight when a round starts."""
+_SNAPSHOT_SEGMENT_SIZE = 4 * 1024**2
+"""Each request for a later segment keeps the replica from deleting the snapshot."""
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _LINK_PROBE_SIZE = 64 * 1024
 _EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
@@ -297,6 +299,8 @@ class SiteClient(Failover):
         async def download_segment(url: str) -> bool:
             start_time = time.monotonic()
             segment_size = min(self._segment_size, self.link.maximum_burst_size)
+            if artifact == "snapshot":
+                segment_size = min(segment_size, _SNAPSHOT_SEGMENT_SIZE)
 
             async def send_request(timeout_seconds: float) -> Digest | None:
                 nonlocal start_time, first_byte_time

@@ -199,6 +199,13 @@ class BlobStore:
             self._record_intact_blob(key)
         return source is not None
 
+    def reuse_blob(self, key: BlobKey) -> bool:
+        """Like `put_blob`, with the bytes of an intact blob of the same kind and digest, if there is one."""
+        self._unmark_blobs([key])
+        with contextlib.suppress(StorageError), self._time_write():
+            return (self.contains_blob(key) or self.link_blob(key)) and self.verify_blob(key)
+        return False
+
     def get_blob(self, key: BlobKey) -> bytes | None:
         """Return the verified blob, or None if it is missing, unreadable or corrupt."""
         try:

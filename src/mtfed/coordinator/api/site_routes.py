@@ -367,6 +367,8 @@ class SiteRoutes:
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")
+        if artifact == "snapshot" and request.is_resumed_download:
+            self._replicator.snapshot_request_times[key] = time.monotonic()
         return self._replicator.blobs.get_path(key)
 
 

@@ -5,12 +5,14 @@ import contextlib
 import functools
 import itertools
 import logging
+import time
+import weakref
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from mtfed.coordinator.blobs.piece_writer import PieceWriter
-from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
+from mtfed.coordinator.blobs.transfers import PROGRESS_TIMEOUT_SECONDS, OutgoingTransfer, Receiver, Sender
 from mtfed.coordinator.cluster.peer_api import (
     SELECT_KNOWN_BLOBS,
     Acknowledgement,
@@ -29,7 +31,8 @@ from mtfed.storage.blobs import BlobStore
 
 _FETCH_COUNT = 16
 """The limit on the concurrent fetches of one call. It bounds memory."""
-_PUSH_TIMEOUT_SECONDS = 120.0
+_LINKED_BLOB_SIZE = 4 * 1024**2
+"""A larger blob shares its file with an equal one: every restart of a custom encoder has the same step."""
 _DISPENSABLE_KINDS = (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER, BlobKind.SNAPSHOT)
 """Without one of these, a round is refused or the blob is computed again."""
 
@@ -50,6 +53,18 @@ class Replicator:
         self.receiver = Receiver(self.writer)
         self._sender = Sender(peers)
         self._repairs: dict[BlobKey, asyncio.Task[bool]] = {}
+        self.snapshot_request_times: dict[BlobKey, float] = {}
+        """When a site last continued the download of each snapshot."""
+        self._push_locks = weakref.WeakValueDictionary[tuple[BlobKey, str], asyncio.Lock]()
+
+    @property
+    def is_pushing(self) -> bool:
+        """Whether a long push of `store_blobs_durably` advances."""
+        return time.monotonic() - self._sender.progressed_at < PROGRESS_TIMEOUT_SECONDS
+
+    @property
+    def is_fetching(self) -> bool:
+        return time.monotonic() - self._peers.fetched_at < PROGRESS_TIMEOUT_SECONDS
 
     async def receive_pieces(self, request: StorePiecesRequest) -> StorePiecesResponse:
         results = await self.receiver.receive_pieces(request.pieces, self._create_acknowledgement())
@@ -59,13 +74,22 @@ class Replicator:
         return OutgoingTransfer(self._sender, key, path, size=size, owner=owner)
 
     async def store_blobs_durably(self, blobs: Mapping[BlobKey, Buffer]) -> dict[str, int]:
-        """Store `blobs` here and on a majority. Return the conditions of a transaction that names them."""
-        await asyncio.gather(*(asyncio.to_thread(self.blobs.put_blob, *item) for item in blobs.items()))
+        """Store `blobs` here and on a majority. Return the conditions of a transaction that names them.
+
+        A repeated call continues the pushes of an earlier one.
+        """
+
+        def store_locally(key: BlobKey, data: Buffer) -> None:
+            if len(data) <= _LINKED_BLOB_SIZE or not self.blobs.reuse_blob(key):
+                self.blobs.put_blob(key, data)
+
+        await asyncio.gather(*(asyncio.to_thread(store_locally, *item) for item in blobs.items()))
         transfers = [
             self.create_transfer(key, self.blobs.get_path(key), size=len(data), owner=str(key))
             for key, data in blobs.items()
         ]
         for transfer in transfers:
+            transfer.transfer_id = transfer.key.digest
             transfer.cache_bytes(0, blobs[transfer.key])
         conditions: dict[str, int] = {}
         for blob_conditions in await asyncio.gather(
@@ -82,7 +106,7 @@ class Replicator:
         The result is the conditions, on the acknowledging replicas' incarnations, of any transaction
         that refers to the blob. If one of them has rejoined since, its disk may lack the blob.
         """
-        transfer.path = self.blobs.get_path(transfer.key)
+        transfer.path, transfer.is_awaited = self.blobs.get_path(transfer.key), True
         acknowledgements = [self._create_acknowledgement()]
         try:
             acknowledgements += await self._peers.call_hedged(
@@ -92,6 +116,8 @@ class Replicator:
             )
         except UnavailableError as error:
             raise UnavailableError(f"blob {transfer.key} is not on a majority: {error}") from error
+        finally:
+            transfer.is_awaited = False
         return {records.REPLICA_PREFIX + entry.name: entry.incarnation for entry in acknowledgements}
 
     async def select_known_blobs(self, request: BlobKeys) -> BlobKeys:
@@ -180,13 +206,9 @@ class Replicator:
         return Acknowledgement(name=self._peers.name, incarnation=self.incarnation)
 
     async def _push_blob(self, transfer: OutgoingTransfer, name: str) -> Acknowledgement:
-        try:
-            async with asyncio.timeout(_PUSH_TIMEOUT_SECONDS):
-                return await transfer.complete_transfer(name)
-        except TimeoutError as error:
-            raise UnavailableError(
-                f"replica {name}: the push took over {_PUSH_TIMEOUT_SECONDS:.0f} s"
-            ) from error
+        """An earlier push of the same blob ends first, because both would write one file."""
+        async with self._push_locks.setdefault((transfer.key, name), asyncio.Lock()):
+            return await transfer.complete_transfer(name)
 
     async def _fetch_blob(self, key: BlobKey) -> bytes | None:
         """Return a peer's verified copy, or None if the blob is lost. Raise if that is undecided.

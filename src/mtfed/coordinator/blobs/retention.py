@@ -1,6 +1,7 @@
 """Which blobs a replica keeps. Only rounds that the view shows finished are touched."""
 
 import asyncio
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -12,6 +13,9 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
+
+_DOWNLOAD_LIFETIME_SECONDS = 600.0
+"""An expired snapshot stays for this long after a site's last request for a later part of it."""
 
 
 def list_retained_snapshots(latest_version: int) -> list[int]:
@@ -90,6 +94,13 @@ class BlobRetention:
             retained_rounds.add(
                 max((number for number in stored_rounds if number <= tagged_round), default=0)
             )
+
+        request_times = self._replicator.snapshot_request_times
+        for key, request_time in list(request_times.items()):
+            if time.monotonic() - request_time < _DOWNLOAD_LIFETIME_SECONDS:
+                retained_rounds.add(key.round_number)
+            else:
+                del request_times[key]
 
         def is_expired(key: BlobKey) -> bool:
             return key.round_number <= latest.round_number and key.round_number not in retained_rounds

@@ -7,23 +7,26 @@ it has verified the hash and flushed the file. journal/replication-traffic.md ha
 import asyncio
 import contextlib
 import functools
+import math
+import time
 import uuid
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from mtfed.coordinator.blobs.piece_writer import PieceWrite, PieceWriter
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.peer_api import (
     Acknowledgement,
+    BlobKeys,
     StoreBlobRequest,
     StoreBlobResponse,
     StorePiecesRequest,
 )
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
 from mtfed.protocol.base import Buffer
-from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.batching import Batcher
 from mtfed.storage.files import discard_temporary_file, read_range
@@ -34,6 +37,13 @@ _MINIMUM_COUNTED_SIZE = 64 * 1024
 _REQUESTS_IN_FLIGHT = 6
 """For each peer. It bounds memory."""
 _REQUEST_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
+"""Requests shrink until they take less than this, so it bounds neither a blob's size nor a link's rate."""
+PROGRESS_TIMEOUT_SECONDS = _REQUEST_TIMEOUT_SECONDS + 2 * TIMEOUT_SECONDS
+"""A transfer that advances reports progress at least this often."""
+_SHRINKING_FACTOR = 4
+_BACKLOG_SECONDS = 120.0
+"""A transfer that nothing awaits ends if a piece has queued this long. Its peer fetches the blob later."""
+_IDLE_TRANSFER_SECONDS = 600.0
 
 
 @dataclass(frozen=True)
@@ -41,6 +51,7 @@ class _Piece:
     transfer: "OutgoingTransfer"
     offset: int
     size: int
+    created_at: float = field(default_factory=time.monotonic)
 
 
 class Sender:
@@ -48,6 +59,8 @@ class Sender:
 
     def __init__(self, peers: Peers) -> None:
         self.peers = peers
+        self.progressed_at = -math.inf
+        """When a push of several pieces last advanced, other than that of a site's update."""
         self._batchers = {
             name: Batcher(
                 functools.partial(self._send_pieces, name),
@@ -61,15 +74,41 @@ class Sender:
         self, name: str, transfer: "OutgoingTransfer", offset: int, *, end_offset: int
     ) -> StoreBlobResponse:
         """Send the bytes from `offset` up to at most `end_offset`, or raise `UnavailableError`."""
-        piece = _Piece(transfer, offset, max(0, min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)))
-        response = await self._batchers[name].submit_item(piece, size=max(piece.size, _MINIMUM_COUNTED_SIZE))
+        batcher, response = self._batchers[name], None
+        while response is None:
+            piece = _Piece(transfer, offset, max(0, min(end_offset - offset, batcher.maximum_batch_size)))
+            response = await batcher.submit_item(piece, size=max(piece.size, _MINIMUM_COUNTED_SIZE))
+            if transfer.key.kind is not BlobKind.UPDATE and (response is None or response.offset > offset):
+                self.progressed_at = time.monotonic()
         if response.error is not None:
             raise UnavailableError(f"cannot push blob {transfer.key} to replica {name}: {response.error}")
         return response
 
-    async def _send_pieces(self, name: str, pieces: list[_Piece]) -> list[StoreBlobResponse]:
+    async def _send_pieces(self, name: str, pieces: list[_Piece]) -> Sequence[StoreBlobResponse | None]:
+        """Adapt the size of the requests to the link. None asks for the piece again, in a smaller request."""
+        batcher, start_time = self._batchers[name], time.monotonic()
+        size = sum(max(piece.size, _MINIMUM_COUNTED_SIZE) for piece in pieces)
+        try:
+            responses = await self._send_request(name, pieces)
+        except UnavailableError:
+            if time.monotonic() - start_time < _REQUEST_TIMEOUT_SECONDS or size <= _MINIMUM_COUNTED_SIZE:
+                raise
+            smaller_size = max(size // _SHRINKING_FACTOR, _MINIMUM_COUNTED_SIZE)
+            batcher.maximum_batch_size = min(batcher.maximum_batch_size, smaller_size)
+            # Only a peer that answers has a slow link.
+            await self.peers.call_endpoint(name, peer_api.SELECT_KNOWN_BLOBS, BlobKeys(keys=()))
+            return [None] * len(pieces)
+        is_fast = time.monotonic() - start_time < _REQUEST_TIMEOUT_SECONDS / _SHRINKING_FACTOR
+        if is_fast and batcher.maximum_batch_size < 2 * size:
+            batcher.maximum_batch_size = min(2 * size, _MAXIMUM_REQUEST_SIZE)
+        return responses
+
+    async def _send_request(self, name: str, pieces: list[_Piece]) -> list[StoreBlobResponse]:
         outcomes: list[StoreBlobRequest | OSError] = []
         for piece in pieces:
+            if not piece.transfer.is_awaited and time.monotonic() - piece.created_at > _BACKLOG_SECONDS:
+                outcomes.append(TimeoutError(f"a piece has queued for over {_BACKLOG_SECONDS:.0f} s"))
+                continue
             try:
                 outcomes.append(
                     self._create_request(piece, await piece.transfer.read_bytes(piece.offset, piece.size))
@@ -108,6 +147,8 @@ class OutgoingTransfer:
         self.size = size
         self.owner = owner
         self.transfer_id = uuid.uuid4().hex
+        """A later transfer with the same `owner` and ID continues at the peer's offset."""
+        self.is_awaited = True
         self._sender = sender
         self._cache = (0, memoryview(b""))
         self._available_size = 0
@@ -164,6 +205,7 @@ class _IncomingTransfer:
     transfer_id: str
     path: Path
     offset: int = 0
+    written_at: float = field(default_factory=time.monotonic)
     is_writing: bool = False
     """A request that timed out can still be writing. With one writer, a file cannot change after its hash."""
 
@@ -181,6 +223,11 @@ class Receiver:
         """A piece gets `acknowledgement` once its blob is verified and durable."""
         responses, writes = {}, {}
         for index, piece in enumerate(pieces):
+            if await self._reuse_blob(piece):
+                responses[index] = StoreBlobResponse(acknowledgement=acknowledgement)
+        for index, piece in enumerate(pieces):
+            if index in responses:
+                continue
             transfer = self._get_transfer(piece)
             if transfer.is_writing:
                 responses[index] = StoreBlobResponse(error="an earlier piece is still being written")
@@ -198,7 +245,7 @@ class Receiver:
             ]
         )
         for (index, (transfer, piece)), error in zip(writes.items(), outcomes, strict=True):
-            transfer.is_writing = False
+            transfer.is_writing, transfer.written_at = False, time.monotonic()
             if error is not None:
                 responses[index] = StoreBlobResponse(error=str(error))
             elif piece.is_last:
@@ -212,10 +259,20 @@ class Receiver:
         return [responses[index] for index in range(len(pieces))]
 
     def discard_transfers(self, last_round_number: int) -> None:
-        """Delete the partial blobs of the rounds up to `last_round_number`."""
+        """Delete the partial blobs of the rounds up to `last_round_number`.
+
+        Only an update is useless by then. A step can still be on its way, and a migration has round 0.
+        """
         for slot, transfer in list(self._transfers.items()):
-            if transfer.key.round_number <= last_round_number:
+            is_idle = time.monotonic() - transfer.written_at > _IDLE_TRANSFER_SECONDS
+            is_useless = is_idle or transfer.key.kind is BlobKind.UPDATE
+            if transfer.key.round_number <= last_round_number and is_useless:
                 discard_temporary_file(self._transfers.pop(slot).path)
+
+    async def _reuse_blob(self, piece: StoreBlobRequest) -> bool:
+        """Return whether a first piece of several belongs to a blob whose bytes this replica already has."""
+        is_first = piece.offset == 0 and not piece.is_last and piece.key.kind is not BlobKind.UPDATE
+        return is_first and await asyncio.to_thread(self._writer.blobs.reuse_blob, piece.key)
 
     def _get_transfer(self, piece: StoreBlobRequest) -> _IncomingTransfer:
         if (transfer := self._transfers.get(piece.slot)) is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 import aiohttp
 
 from mtfed.coordinator.cluster import peer_api
-from mtfed.protocol.base import Struct, T
+from mtfed.protocol.base import Struct, T, hash_bytes
 from mtfed.protocol.client import MAXIMUM_RESPONSE_SIZE, call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import (
     AddressBook,
@@ -31,6 +32,8 @@ _FAILURE_LIFETIME_SECONDS = 10.0
 _HEDGE_SECONDS = 1.0
 _LONGEST_HEDGE_SECONDS = 10.0
 _HEDGE_BYTES_PER_SECOND = 10_000_000
+_PARTIAL_BLOB_LIFETIME_SECONDS = 600.0
+_LONG_FETCH_SIZE = 256 * 1024
 _MISSING_BLOB_CODES = (ErrorCode.NOT_FOUND, ErrorCode.NOT_CAUGHT_UP)
 
 _logger = logging.getLogger(__name__)
@@ -56,6 +59,10 @@ class Peers:
         self._succeeded_at: dict[str, float] = {}
         """Of each peer's last hedged call."""
         self._calls: set[asyncio.Task[Any]] = set()
+        self._partial_blobs: dict[BlobKey, tuple[bytearray, asyncio.TimerHandle]] = {}
+        """The first bytes of each broken fetch, and the timer that discards them."""
+        self.fetched_at = -math.inf
+        """When a long fetch last received bytes."""
         self.disconnected_at: dict[str, float] = {}
         """When a connection to a peer first closed or was refused, since its last response."""
         self.peer_disconnected = Signal()
@@ -179,16 +186,46 @@ class Peers:
         return response
 
     async def fetch_blob(self, name: str, key: BlobKey) -> bytes | ErrorCode:
-        """Return the peer's copy, unverified. If it has none, return `NOT_FOUND` or `NOT_CAUGHT_UP`."""
+        """Return the peer's copy, unverified. If it has none, return `NOT_FOUND` or `NOT_CAUGHT_UP`.
+
+        It resumes a broken fetch of `key` from any peer.
+        """
         url = self._addresses[name].get_url(Service.PEER) + peer_api.BLOB_PATH.format(key=key)
+        is_resumed = bool(received := self._take_partial_blob(key))
+
+        def record_progress() -> None:
+            if len(received) >= _LONG_FETCH_SIZE:
+                self.fetched_at = time.monotonic()
+
         try:
-            return await fetch_bytes(
-                self._session, url, maximum_size=peer_api.MAXIMUM_BLOB_SIZE, timeout_seconds=TIMEOUT_SECONDS
+            data = await fetch_bytes(
+                self._session,
+                url,
+                maximum_size=peer_api.MAXIMUM_BLOB_SIZE,
+                timeout_seconds=TIMEOUT_SECONDS,
+                received=received,
+                on_chunk=record_progress,
             )
         except (RequestError, UnavailableError) as error:
+            if received := max(received, self._take_partial_blob(key), key=len):
+                timer = asyncio.get_running_loop().call_later(
+                    _PARTIAL_BLOB_LIFETIME_SECONDS, self._take_partial_blob, key
+                )
+                self._partial_blobs[key] = received, timer
             if isinstance(error, RequestError) and error.code in _MISSING_BLOB_CODES:
                 return error.code
             raise self._record_failure(name, error) from error
+        # The first bytes may be those of another peer's corrupt copy, so this peer's may be intact.
+        if is_resumed and await asyncio.to_thread(hash_bytes, data) != key.digest:
+            raise UnavailableError(f"replica {name}: the resumed blob {key} has another hash")
+        return data
+
+    def _take_partial_blob(self, key: BlobKey) -> bytearray:
+        if key not in self._partial_blobs:
+            return bytearray()
+        received, timer = self._partial_blobs.pop(key)
+        timer.cancel()
+        return received
 
     def _record_failure(self, name: str, error: Exception) -> UnavailableError:
         self._failed_at[name] = time.monotonic()

@@ -91,13 +91,19 @@ class RoundDriver:
             await self._view.wait_for_change(revision, self._get_sleep_seconds())
 
     async def _supervise_step(self) -> None:
-        """Let another replica lead while a step hangs. The step continues, because it may only be slow."""
+        """Let another replica lead while a step hangs. The step continues, because it may only be slow.
+
+        A transfer that advances is no hang, and another leader would have to start it again.
+        """
 
         async def resign_repeatedly() -> NoReturn:
             timeout_seconds = _STEP_TIMEOUT_FACTOR * self._configuration.leader_timeout_seconds
             await asyncio.sleep(timeout_seconds)
             while True:
-                self._report_failure(f"a step has taken over {timeout_seconds:g} s; check its disk and CPU")
+                if not (self._replicator.is_pushing or self._replicator.is_fetching):
+                    self._report_failure(
+                        f"a step has taken over {timeout_seconds:g} s; check its disk and CPU"
+                    )
                 await asyncio.sleep(RETRY_SECONDS)
 
         watchdog = asyncio.create_task(resign_repeatedly())
@@ -108,7 +114,7 @@ class RoundDriver:
 
     def _report_failure(self, cause: str) -> None:
         self._alerts.update_alert(AlertKind.ROUND, f"this replica cannot advance the round: {cause}")
-        if self._peers.get_names():
+        if self._peers.get_names() and not self._replicator.is_pushing:
             self._election.resign_leadership()
 
     def _get_sleep_seconds(self) -> float:

@@ -218,13 +218,16 @@ class _Upload:
         Socket buffers and proxies hide a request's progress, so silence alone does not distinguish a
         degraded link from a dead replica.
         """
-        timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / SLOWEST_BYTES_PER_SECOND
+        expected_seconds = 2 * self._client.link.get_transfer_seconds(len(request.data))
+        timeout_seconds = 2 * self._client.timeout_seconds + max(
+            len(request.data) / SLOWEST_BYTES_PER_SECOND, expected_seconds
+        )
         call = asyncio.create_task(
             self._client.call_url(
                 url,
                 self._endpoint,
                 request,
-                expected_seconds=2 * self._client.link.get_transfer_seconds(len(request.data)),
+                expected_seconds=expected_seconds,
                 timeout_seconds=timeout_seconds,
                 check_permission=self._check_permission,
             )
