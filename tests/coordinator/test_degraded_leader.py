@@ -11,6 +11,7 @@ import pytest
 
 from mtfed.coordinator.cluster import disk_monitor
 from mtfed.protocol.cluster import Service
+from mtfed.protocol.endpoint import PROTOCOL_VERSION
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.partition import ReplicaNetwork
@@ -49,7 +50,9 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
         replica.address.host, replica.address.port, ssl=create_client_context(replica.paths)
     )
     try:
-        writer.write(b"POST /v1/site/poll HTTP/1.1\r\nHost: test\r\nMtfed-Protocol: 2\r\n\r\n")
+        writer.write(
+            b"POST /v1/site/poll HTTP/1.1\r\nHost: test\r\nMtfed-Protocol: %d\r\n\r\n" % PROTOCOL_VERSION
+        )
         assert b" 503 " in await asyncio.wait_for(reader.read(), 30)  # It returns once the connection closes.
     finally:
         writer.transport.abort()

@@ -12,7 +12,7 @@ from mtfed.admin.directory import AdminDirectory
 from mtfed.coordinator.api.authentication import RateLimiter
 from mtfed.protocol import admin_api, site_api
 from mtfed.protocol.base import decode, encode
-from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty, ErrorResponse
+from mtfed.protocol.endpoint import PROTOCOL_HEADER, PROTOCOL_VERSION, Empty, ErrorResponse
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.storage import records
 from tests.coordinator.clusters import get_replica_blob_path
@@ -28,7 +28,7 @@ async def connection(start_cluster):
     async with aiohttp.ClientSession(
         cluster.replicas["replica-1"].url,
         connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=directory.ca_certificate)),
-        headers={PROTOCOL_HEADER: "2", "Authorization": f"Bearer {directory.read_token()}"},
+        headers={PROTOCOL_HEADER: str(PROTOCOL_VERSION), "Authorization": f"Bearer {directory.read_token()}"},
     ) as session:
         yield cluster, session
 
@@ -43,7 +43,12 @@ async def test_bad_requests_get_a_code_and_leave_the_replica_serving(connection)
     status_path = admin_api.GET_STATUS.path
     cases = [
         (status_path, {"Authorization": "Bearer wrong"}, encode(Empty()), ErrorCode.UNAUTHORIZED),
-        (status_path, {PROTOCOL_HEADER: "3"}, encode(Empty()), ErrorCode.PROTOCOL_MISMATCH),
+        (
+            status_path,
+            {PROTOCOL_HEADER: str(PROTOCOL_VERSION + 1)},
+            encode(Empty()),
+            ErrorCode.PROTOCOL_MISMATCH,
+        ),
         (status_path, {}, b"\xc1", ErrorCode.BAD_REQUEST),
         (status_path, {}, encode({"unknown": 1}), ErrorCode.BAD_REQUEST),
         (status_path, {"Content-Encoding": "gzip"}, gzip.compress(bytes(10**8)), ErrorCode.BAD_REQUEST),
