@@ -24,3 +24,6 @@ others' is taken as outdated, which also finds the removed tasks that 0.5.0 miss
 
 **Cost.** The state lists each task's sites once more, and twice beside a challenger. Protocol 3, plan 11, manifest 3 and learner state 2. A cycle without an absence has the same arithmetic.
 A head is now stale while a site with over 5% of its subjects, which missed its finishing rounds, stays away.
+
+**Checks.** `python -m benchmarks.head_marks --event-count 7` held for 9 seeds from 100 and from 111. Two cases of the acceptance benchmark, 7000 and 7001, have identical results before and after.
+`natural` was not run for this change.

@@ -43,7 +43,8 @@ def record_loss_check(item: TaskValidation, sealed: SealedRound, task: str) -> T
     loss = summary.subject_count * (summary.log_loss or (summary.squared_error or 0) / settings.std**2)
     noise_scale = create_task_type(settings).validation_noise_scales["loss_sum"]
     error = math.sqrt(loss + summary.site_count + _SHARED_NOISE_VARIANCE * noise_scale * noise_scale)
-    change = float(sealed.sums.tasks[task]["validation"]["loss_sum"])
+    sums = sealed.sums.tasks[task]["validation"]
+    change = 0.0 if sums["site_count"] else float(sums["loss_sum"])  # A whole report's loss is no change.
     check = replace(
         check,
         is_due=False,
