@@ -14,6 +14,7 @@ from mtfed.data.features.event_table import EventFeatures
 from mtfed.data.features.extraction import EventTableBuilder
 from mtfed.data.features.sparse_rows import SparseRows
 from mtfed.data.inspection.findings import format_codes
+from mtfed.data.inspection.readings import describe_pooled_modifiers
 from mtfed.data.inspection.values import describe_unit_conflict
 from mtfed.data.labels.rows import Timelines
 from mtfed.data.meds.events import TimeZoneCheck, iterate_file_events
@@ -26,7 +27,7 @@ from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.event_times import NO_TIME, PLACEHOLDER
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.normalization import STORED_SCHEMA, ReadRules, annotate_events
-from mtfed.data.rules.records import DataRules
+from mtfed.data.rules.records import DataRules, Proposal
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError
@@ -34,6 +35,9 @@ from mtfed.protocol.errors import DataError, DataMismatchError
 MAXIMUM_EVENT_COUNT = 1_000_000
 MODIFIER_COLUMN = "modifier"
 _NUMBER_PATTERN = re.compile(r"[<>≤≥=\s-]*\.?[0-9]")
+_TEXT_COLUMNS = ("code", "text_value", "unit", "status", "modifier")
+_READING_SIZE, _MAXIMUM_RETAINED_SIZE = 1000, 10**7
+"""In bytes. The limit is 10,000 short texts."""
 _DEFECT_TEXTS = {PLACEHOLDER: "a placeholder date", NO_TIME: "no time"}
 
 
@@ -45,10 +49,10 @@ class StoredPatient:
     prediction_time: datetime
     zone: str | None = None
     """That of the source's times."""
-
-    @property
-    def has_offsets(self) -> bool:
-        return "utc_offset_seconds" in self.events and self.events["utc_offset_seconds"].count() > 0
+    has_offsets: bool = False
+    proposed_zones: tuple[str, ...] = ()
+    """Those that the patient's offsets add to the rules."""
+    warnings: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -87,6 +91,8 @@ class PatientReader:
         with EventFiles.create_temporary() as files:
             self._builder = EventTableBuilder(features, files)
         self._compile_rules = functools.lru_cache(8)(self._create_read_rules)
+        self._schema_codes, self._retained_texts = {spec.code for spec in features}, set[str]()
+        self._retained_size = 0
         self._describe_units = functools.lru_cache(2**16)(self._find_unit_conflict)
 
     def convert_events(self, events: pl.DataFrame, prediction_time: datetime) -> StoredPatient:
@@ -98,12 +104,29 @@ class PatientReader:
         ignored_columns = self._rules.stated.ignored_columns
         frames = list(iterate_file_events(file, zone_check, self._modifier_columns, ignored_columns))
         stored = frames[0] if frames else STORED_SCHEMA.to_frame()
-        patient = StoredPatient(original_id, stored, prediction_time, file.get_zone("time"))
+        has_offsets = "utc_offset_seconds" in stored and stored["utc_offset_seconds"].count() > 0
+        patient = StoredPatient(original_id, stored, prediction_time, file.get_zone("time"), has_offsets)
         if zone_check.has_zone or not (patient.has_offsets or self._rules.stated.times_in_utc):
             zone_check.observe_column("prediction_time", has_zone=prediction_time.tzinfo is not None)
         return patient
 
     def read_patient(self, patient: StoredPatient) -> Patient:
+        try:
+            return self._read_events(patient)
+        finally:
+            self._limit_retained_texts(patient.events)
+
+    def _limit_retained_texts(self, events: pl.DataFrame) -> None:
+        """The compiled rules keep a reading of each distinct text, so they are discarded after many."""
+        columns = (events[name].unique().to_list() for name in _TEXT_COLUMNS if name in events)
+        texts = set().union(*columns) - self._schema_codes - self._retained_texts - {None}
+        self._retained_texts |= texts
+        self._retained_size += sum(map(len, texts)) + _READING_SIZE * len(texts)
+        if self._retained_size > _MAXIMUM_RETAINED_SIZE:
+            self._compile_rules.cache_clear()
+            self._retained_texts, self._retained_size = set(), 0
+
+    def _read_events(self, patient: StoredPatient) -> Patient:
         original_id, prediction_time = patient.original_id.strip(), patient.prediction_time
         try:
             subject_id = map_identifier(original_id)
@@ -115,7 +138,7 @@ class PatientReader:
             raise DataError(f"prediction_time is {prediction_time}, which is out of range") from error
         stored, rules = (
             _set_subject(patient.events, subject_id),
-            self._compile_rules(patient.zone, patient.has_offsets),
+            self._compile_rules(patient.zone, patient.has_offsets, patient.proposed_zones),
         )
         subject_ids, times = np.array([subject_id]), np.array([prediction_time], "M8[us]")
         if calendar.is_maximum_date(times)[0]:
@@ -142,13 +165,14 @@ class PatientReader:
             )
             selected = timelines.assign_events(selected)
             subject_ids = np.array(timelines.list_moved_rows()["timeline_id"].to_list() or [subject_id])
+        warnings = [*self._check_modifiers(events), *patient.warnings]
         self._check_units(selected)
         with EventFiles.create_temporary() as files:
             builder = self._builder.create_sibling(files)
             builder.add_events(selected)
             features = EventFeatures(builder.build_table(), subject_ids, times).gather_rows(slice(None))
         is_ignored = has_code & ~is_feature
-        warnings = _describe_ignored_events(versions.filter(is_ignored)) if is_ignored.any() else []
+        warnings += _describe_ignored_events(versions.filter(is_ignored)) if is_ignored.any() else []
         return Patient(row, features, events, warnings + self._describe_unparsed_numbers(stored, selected))
 
     def _describe_unparsed_numbers(self, stored: pl.DataFrame, events: pl.DataFrame) -> list[str]:
@@ -168,9 +192,35 @@ class PatientReader:
             f"events of {format_codes(codes)} have no value; a number in text_value needs numeric_value too"
         ]
 
-    def _create_read_rules(self, zone: str | None, has_offsets: bool) -> ReadRules:
-        rules = add_zone_facts(self._rules, [zone] if zone else [], has_offsets=has_offsets)
+    def _create_read_rules(
+        self, zone: str | None, has_offsets: bool, proposed_zones: tuple[str, ...]
+    ) -> ReadRules:
+        rules = self._rules.add_proposal(Proposal(time_zones=proposed_zones))
+        rules = add_zone_facts(rules, [zone] if zone else [], has_offsets=has_offsets)
         return ReadRules(rules, self._mapping, self._features)
+
+    def _check_modifiers(self, events: pl.DataFrame) -> list[str]:
+        """Return the warnings. The model's other patients count as results without a modifier."""
+        if not events["ignored_modifier"].count():
+            return []
+        has_value = pl.any_horizontal(pl.col("numeric_value", "rejected_value").is_not_null())
+        keys = events.filter(has_value, pl.col("defect").is_null()).select(
+            "code_index", "local_code", "ignored_modifier"
+        )
+        codes: dict[int, tuple[str, set[str]]] = {}
+        for index, code, modifier in sorted(keys.drop_nulls().unique().rows()):
+            if self._features[index].mean is not None:
+                codes.setdefault(index, (code, set()))[1].add(modifier)
+        findings = [
+            finding
+            for code, modifiers in codes.values()
+            if (finding := describe_pooled_modifiers(code, sorted(modifiers), self._modifier_columns))
+        ]
+        if messages := [finding.message for finding in findings if finding.reason]:
+            raise DataMismatchError(
+                "unmapped_codes", f"the events do not fit the schema: {'. '.join(messages)}"
+            )
+        return [finding.message for finding in findings]
 
     def _check_units(self, events: pl.DataFrame) -> None:
         if not events["unit"].count():

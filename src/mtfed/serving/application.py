@@ -105,7 +105,8 @@ class ScoringService:
         return _create_response(200, answer)
 
     def _create_answer(self, predictor: Predictor, body: bytes) -> dict[str, object]:
-        request, stored = decode_request(body)
+        request, source = decode_request(body)
+        stored = predictor.scorer.import_patient(source)
         tasks = predictor.select_trained_tasks(request.tasks, warns=False)
         frame, patient = predictor.scorer.score_patient(stored, tasks, explain=request.explain)
         columns = {column.name: column.to_list() for column in frame if column.name not in _OMITTED_COLUMNS}

@@ -17,7 +17,7 @@ from mtfed.data.importing.export_order import ExportOrder
 from mtfed.data.importing.exports import Export, ExportReader, read_state, subtract_rows
 from mtfed.data.importing.history import KNOWN_REMARK, MISSED_REMARK, ImportHistory
 from mtfed.data.importing.moved_resources import MovedResources
-from mtfed.data.importing.result_ids import list_reentered_rows
+from mtfed.data.importing.result_ids import resolve_reentered_rows
 from mtfed.data.meds.directory import EVENTS_DIRECTORY
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE
@@ -27,7 +27,6 @@ from mtfed.data.store.journal import Journal
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.statuses import is_correction_status
 from mtfed.data.store.updates import Update
-from mtfed.protocol.errors import DataError
 
 _BATCH, _SOURCE_INDEX = pl.col("batch"), pl.col("source_index")
 
@@ -108,21 +107,12 @@ class EventImporter:
         return source_records.remove_renumbered_ids(stored, rows)
 
     def _resolve_reentered_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
-        """Drop the retraction of each result that was entered again."""
-        answer = self._batch.changed_results
-        if (
-            answer == "replace"
-            or not (pairs := list_reentered_rows(rows, self._describer.rules.stated)).height
-        ):
-            return rows
-        if answer is None:
-            retraction, result = (self._history.locate_row(rows[index]) for index in pairs.row(0))
-            raise DataError(
-                f"{retraction} retracts a result, and {result} has an equal valid one. Pass "
-                "--changed-results replace if a retraction replaces such a row, or --changed-results add if "
-                "it was entered again. The answer is stored"
-            )
-        return rows.with_row_index().join(pairs, "index", "anti", maintain_order="left").drop("index")
+        advice = (
+            "Pass --changed-results replace if a retraction replaces such a row, or --changed-results add if "
+            "it was entered again. The answer is stored"
+        )
+        stated, answer = self._describer.rules.stated, self._batch.changed_results
+        return resolve_reentered_rows(rows, stated, answer, self._history.locate_row, advice)
 
     def _create_history(self, batch: BatchRecord, *, asks: bool, reports: bool = False) -> ImportHistory:
         """A batch that needed no answer gets this import's. Unless it `asks`, an open question replaces."""

@@ -1,11 +1,14 @@
 """Applying a batch's `result_id`s and retractions to its own rows, and checking that the IDs are keys."""
 
+from collections.abc import Callable
+
 import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.importing.versions import fold_versions
 from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.records import StatedRules
+from mtfed.data.store.batches import ResultAnswer
 from mtfed.data.store.facts import subtract_offset
 from mtfed.data.store.statuses import is_correction_status, list_excluded_statuses
 from mtfed.data.store.versions import KNOWN_END_TIME
@@ -65,7 +68,23 @@ def _fold_corrected_rows(rows: pl.DataFrame) -> pl.DataFrame:
     return fold_versions(rows, rows.select(is_superseded.fill_null(False)).to_series(), key)
 
 
-def list_reentered_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
+def resolve_reentered_rows(
+    rows: pl.DataFrame,
+    stated: StatedRules,
+    answer: ResultAnswer | None,
+    locate_row: Callable[[pl.DataFrame], str],
+    advice: str,
+) -> pl.DataFrame:
+    """Drop the retraction of each result that was entered again, or raise `DataError` without an `answer`."""
+    if answer == "replace" or not (pairs := _list_reentered_rows(rows, stated)).height:
+        return rows
+    if answer is None:
+        retraction, result = (locate_row(rows[index]) for index in pairs.row(0))
+        raise DataError(f"{retraction} retracts a result, and {result} has an equal valid one. {advice}")
+    return rows.with_row_index().join(pairs, "index", "anti", maintain_order="left").drop("index")
+
+
+def _list_reentered_rows(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
     """Pair the `index` of each retraction with the `valid_index` of an equal row that follows it.
 
     Without a `result_id` or result times, that row may be the retracted one, or may have been entered again.

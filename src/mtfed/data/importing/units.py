@@ -11,7 +11,7 @@ from mtfed.data.meds.parquet import read_table
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.unit_names import is_known_unit, is_volume_unit, normalize_unit
 from mtfed.data.sources.event_files import UNIT_SCHEMA
-from mtfed.data.sources.event_parser import FLAG_OR_LITERS, LITER_PATTERN
+from mtfed.data.sources.result_cells import FLAG_OR_LITERS, LITER_PATTERN
 from mtfed.data.store.batch_writer import BatchWriter
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.vocabulary import normalize_code

@@ -1,6 +1,6 @@
 """Finding events that the rules in force may misread. The remedy is a rule, never a change of features."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import polars as pl
 
@@ -123,15 +123,22 @@ def inspect_modifiers(profile: Profile, reader: MedsReader) -> Iterator[Finding]
             (pl.col("modifiers").list.len() > 1) | (pl.col("has_none") & (pl.col("modifiers").list.len() > 0))
         )
     )
-    columns = ", ".join(reader.modifier_columns) or "modifier"
     for _, code, modifiers, _ in codes.iter_rows():
-        if modifiers != [BLOOD]:
-            yield Finding(
-                f"the values of code {code!r} with {format_codes(modifiers)} in column {columns} would be "
-                f"pooled with its others; map or discard each, such as {f'{code}//{modifiers[-1]}'!r}, in "
-                f"{MAPPING_FILE}, or list the column under ignored_columns in {RULES_FILE}",
-                "unmapped_codes" if len(modifiers) > 1 else None,
-            )
+        if finding := describe_pooled_modifiers(code, modifiers, reader.modifier_columns):
+            yield finding
+
+
+def describe_pooled_modifiers(code: str, modifiers: list[str], columns: Sequence[str]) -> Finding | None:
+    """`modifiers` are those that the reading of the values of `code` ignores, sorted."""
+    if modifiers == [BLOOD]:
+        return None
+    names = ", ".join(columns) or "modifier"
+    return Finding(
+        f"the values of code {code!r} with {format_codes(modifiers)} in column {names} would be "
+        f"pooled with its others; map or discard each, such as {f'{code}//{modifiers[-1]}'!r}, in "
+        f"{MAPPING_FILE}, or list the column under ignored_columns in {RULES_FILE}",
+        "unmapped_codes" if len(modifiers) > 1 else None,
+    )
 
 
 def inspect_zone(profile: Profile, reader: MedsReader) -> Iterator[Finding]:

@@ -126,8 +126,7 @@ class Survey:
 
     def observe_offsets(self, instants: pl.DataFrame) -> None:
         """`instants` has `time` and `utc_offset_seconds`."""
-        real = instants.remove(calendar.is_placeholder_date(_TIME))
-        self.offsets.update(real.select(_TIME.dt.date(), "utc_offset_seconds").drop_nulls().unique().rows())
+        self.offsets.update(list_offsets(instants))
 
     def create_proposal(self, rules: DataRules, batch: int) -> Proposal:
         """A line is proposed once. Only a later batch may turn a static code into a timed one."""
@@ -162,7 +161,7 @@ class Survey:
         time_codes = set() if rules.stated.midnight else set(self._list_hourly_codes()).difference(date_codes)
         proposal = Proposal(
             batch=batch,
-            time_zones=self._list_new_zones(rules),
+            time_zones=list_new_zones(rules, self.offsets),
             date_codes=select_new(date_codes, "date_codes", stated_fields=["time_codes"]),
             time_codes=select_new(time_codes, "date_codes", "time_codes"),
             static_codes=static,
@@ -198,19 +197,6 @@ class Survey:
 
     def count_midnights(self) -> dict[str, int]:
         return dict(self._slots.merge_tables().filter(slot=0).select("code", "event_count").iter_rows())
-
-    def _list_new_zones(self, rules: DataRules) -> tuple[str, ...]:
-        stated, names = (
-            rules.stated,
-            [name for item in rules.proposed for name in item.time_zones],
-        )
-        # A time that is written in UTC shows nothing about a zone.
-        local_offsets = sorted(pair for pair in self.offsets if pair[1])
-        if stated.time_zone or stated.standard_offset_seconds is not None or not local_offsets:
-            return ()
-        if any(has_offsets(name, local_offsets) for name in names):
-            return ()
-        return tuple(name for name in list_matching_zones(local_offsets) if name not in names)
 
     def _list_date_codes(self) -> list[str]:
         slots, count, slot = self._slots.merge_tables(), pl.col("event_count"), pl.col("slot")
@@ -272,6 +258,24 @@ class Survey:
             .sort("subject_count", "time")
         )
         return dict(outliers.select("code", "time").iter_rows())
+
+
+def list_offsets(instants: pl.DataFrame) -> list[tuple[date, int]]:
+    """List each date in UTC with each offset that was written on it."""
+    real = instants.lazy().remove(calendar.is_placeholder_date(_TIME))
+    return real.select(_TIME.dt.date(), "utc_offset_seconds").drop_nulls().unique().collect().rows()
+
+
+def list_new_zones(rules: DataRules, offsets: Iterable[tuple[date, int]]) -> tuple[str, ...]:
+    """List the zones to propose for `offsets`, unless `rules` already have one that explains them."""
+    stated, names = rules.stated, [name for item in rules.proposed for name in item.time_zones]
+    # A time that is written in UTC shows nothing about a zone.
+    local_offsets = sorted(pair for pair in offsets if pair[1])
+    if stated.time_zone or stated.standard_offset_seconds is not None or not local_offsets:
+        return ()
+    if any(has_offsets(name, local_offsets) for name in names):
+        return ()
+    return tuple(name for name in list_matching_zones(local_offsets) if name not in names)
 
 
 def _select_slot() -> pl.Expr:

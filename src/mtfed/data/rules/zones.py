@@ -23,6 +23,9 @@ _REFERENCE_YEAR = 2024
 _SCHEDULE_DAYS = range(-2 * 365, 4 * 365)
 """Zones are equal if these days around the start of a year start at the same instants."""
 
+_load_zone = functools.lru_cache(maxsize=1024)(parse_zone)
+"""`zoneinfo` retains only 8 zones."""
+
 
 @dataclass(frozen=True)
 class HospitalZones:
@@ -52,6 +55,7 @@ class HospitalZones:
         if not self.names:
             return days
         choose = max if is_latest else min
+        days = days.clip(*np.array(_TIME_RANGE, days.dtype))  # The day after 9999-12-31 is no `datetime`.
         starts = {day: choose(_find_start(day, name) for name in self.names) for day in _list_distinct(days)}
         return _replace_times(days, starts)
 
@@ -138,19 +142,28 @@ def list_matching_zones(offsets: Sequence[tuple[date, int]]) -> tuple[str, ...]:
 
 
 def has_offsets(name: str, offsets: Iterable[tuple[date, int]]) -> bool:
-    zone = parse_zone(name)
-    starts = ((datetime(day.year, day.month, day.day), offset) for day, offset in offsets)
-    return all(
-        offset in (_get_offset(start, zone), _get_offset(start + _DAY, zone)) for start, offset in starts
-    )
+    return all(offset in _list_day_offsets(name, day) for day, offset in offsets)
+
+
+@functools.lru_cache(maxsize=2**16)
+def _list_day_offsets(name: str, day: date) -> tuple[int, int]:
+    """Return the offsets at the start and at the end of a date in UTC."""
+    zone, start = _load_zone(name), datetime(day.year, day.month, day.day)
+    return _get_offset(start, zone), _get_offset(start + _DAY, zone)
 
 
 def _select_distinct_zones(names: Iterable[str], year: int) -> tuple[str, ...]:
-    days = [datetime(year, 1, 1) + day * _DAY for day in _SCHEDULE_DAYS]
-    schedules: dict[tuple[timedelta | None, ...], str] = {}
+    schedules: dict[bytes, str] = {}
     for name in names:
-        schedules.setdefault(tuple(map(parse_zone(name).utcoffset, days)), name)
+        schedules.setdefault(_compute_schedule(name, year), name)
     return tuple(schedules.values())
+
+
+@functools.lru_cache(maxsize=1024)
+def _compute_schedule(name: str, year: int) -> bytes:
+    zone, start = _load_zone(name), datetime(year, 1, 1)
+    offsets = (zone.utcoffset(start + day * _DAY) or timedelta() for day in _SCHEDULE_DAYS)
+    return np.array(list(map(timedelta.total_seconds, offsets)), np.int32).tobytes()
 
 
 @functools.cache

@@ -11,9 +11,8 @@ import polars as pl
 from mtfed.data.importing.records import FileSummary, RowDiagnostic
 from mtfed.data.meds.identifiers import map_identifier
 from mtfed.data.sources.csv.decimal_marks import DecimalMarkResolver
-from mtfed.data.sources.csv.numbers import DECIMAL_MARKS, parse_number, split_result
+from mtfed.data.sources.csv.numbers import parse_number, split_result
 from mtfed.data.sources.csv.table import MISSING_MARKERS
-from mtfed.data.sources.tables import SourceTable
 from mtfed.protocol.errors import DataError
 
 CellParser = Callable[[str], tuple[object, ...]]
@@ -87,13 +86,11 @@ def _parse_column(
 class ValueParser:
     """Parses the column `value`. The column `name` has its code or task."""
 
-    def __init__(self, table: SourceTable, value_indexes: list[int], number_format: str | None) -> None:
-        is_typed = bool(value_indexes) and not all(map(table.has_text_type, value_indexes))
-        self._path, self._number_format = table.path, DECIMAL_MARKS[0] if is_typed else number_format
+    def __init__(self, path: Path, separator: str, number_format: str | None, advice: str) -> None:
+        self._path, self._number_format = path, number_format
         self._kinds = pl.Series("kind", dtype=pl.UInt64)
         """A hash of each code and form of a number that the resolver has seen."""
-        separator = table.csv.separator if table.csv else ","
-        self._marks = DecimalMarkResolver(table.path, separator, self._number_format, "pass --number-format")
+        self._marks = DecimalMarkResolver(path, separator, number_format, advice)
 
     def parse_values(self, frame: pl.DataFrame, name: str, parse_cell: CellParser) -> pl.DataFrame:
         """Add the columns of `_VALUE_SCHEMA`."""

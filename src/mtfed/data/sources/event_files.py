@@ -6,22 +6,18 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.importing.records import FileSummary
-from mtfed.data.rules.unit_names import is_volume_unit
-from mtfed.data.sources.cells import is_missing
 from mtfed.data.sources.event_layouts import EventLayout
-from mtfed.data.sources.event_parser import FLAG_OR_LITERS, HAS_NUMBER, EventParser
+from mtfed.data.sources.event_parser import HAS_NUMBER, EventParser
 from mtfed.data.sources.files import SourceContext, SourceFile, format_path
+from mtfed.data.sources.result_cells import FLAG_OR_LITERS, list_liter_codes, select_result_facts, select_unit
 from mtfed.data.sources.roles import ColumnRoles
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_COLUMNS, REPORT_CODE
 from mtfed.data.sources.tables import SourceTable, open_source_table
 from mtfed.data.sources.time_columns import select_instant, select_local_time
-from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 
 UNIT_SCHEMA = pl.Schema({"code": pl.String, "unit": pl.String})
 
-_PLAIN_NUMBER = r"^[-+]?(?:\d+(?:[.,]\d*)?|[.,]\d+)$"
-_VALUE, _TEXT = pl.col("value"), pl.col("text")
 _RECORD_COLUMNS = f"^(?:{'|'.join(RECORD_COLUMNS)})$"
 _STAGED_COLUMNS = (
     *("line", "identifier", "subject_id", "name", "value", "text", "unit", "status", "modifier", "result_id"),
@@ -67,21 +63,15 @@ class EventFiles:
         """Read `1.5 L` as liters if the code has other volumes. `stored_units` are pairs of code and unit."""
         if (candidates := self.units.filter(unit=FLAG_OR_LITERS)["code"]).len():
             pairs = [*stored_units, *self.units.select("code", "unit").rows()]
-            volume_codes = {normalize_code(code) for code, unit in pairs if is_volume_unit(unit)}
-            self._liter_codes = [code for code in candidates if normalize_code(code) in volume_codes]
-            self.units = self.units.with_columns(unit=self._select_unit("code", otherwise=FLAG_OR_LITERS))
+            self._liter_codes = list_liter_codes(candidates, pairs)
+            unit = select_unit("code", self._liter_codes, otherwise=FLAG_OR_LITERS)
+            self.units = self.units.with_columns(unit=unit)
 
     def iterate_events(self) -> Iterator[pl.DataFrame]:
         """A frame also has some `SOURCE_FACTS`, and `has_century`, which is false for a two-digit year."""
         for file in self.files:
             order_index, number = file.times.dates.resolve_index(), file.values.select_number()
             for frame in file.iterate_frames():
-                is_plain = pl.col("is_plain") & number.is_not_null()
-                has_value = ~is_missing(_VALUE) | (_VALUE.str.to_lowercase() == "none")
-                is_spelling = _TEXT.str.contains(_PLAIN_NUMBER) & (
-                    _TEXT.str.replace(",", ".").cast(pl.Float32, strict=False) == number
-                )
-                text = pl.when(~is_missing(_TEXT), _TEXT != _VALUE, ~is_spelling.fill_null(False)).then(_TEXT)
                 yield frame.select(
                     "subject_id",
                     "status",
@@ -95,22 +85,11 @@ class EventFiles:
                     local_time=select_local_time("time", order_index),
                     time_kind="time_kind",
                     utc_offset_seconds="time_offset",
-                    numeric_value=number,
-                    text_value=pl.when(is_plain).then(text).when(has_value).then(_VALUE),
-                    number_text=pl.when(is_plain).then(pl.when(is_spelling).then(_TEXT).otherwise(_VALUE)),
-                    unit=self._select_unit("name", otherwise=None),
+                    **select_result_facts(number, self._liter_codes),
                     source_index=file.index,
                     source_line="line",
                     has_century="time_has_century",
                 )
-
-    def _select_unit(self, code_column: str, *, otherwise: str | None) -> pl.Expr:
-        unit = (
-            pl.when(pl.col(code_column).is_in(self._liter_codes))
-            .then(pl.lit("L"))
-            .otherwise(pl.lit(otherwise))
-        )
-        return pl.when(pl.col("unit") == FLAG_OR_LITERS).then(unit).otherwise("unit")
 
     def _observe_codes(self, file: SourceFile, frame: pl.DataFrame) -> None:
         self.codes = pl.concat([self.codes, frame["name"].unique().alias("code")]).unique()

@@ -3,12 +3,13 @@
 import polars as pl
 
 from mtfed.data.rules.calendar import is_placeholder_birth, is_placeholder_date
-from mtfed.data.sources.cells import is_missing, parse_identifiers, parse_result, record_remark, skip_rows
+from mtfed.data.sources.cells import is_missing, parse_identifiers, record_remark, skip_rows
 from mtfed.data.sources.csv.table import TOTAL_PATTERN
 from mtfed.data.sources.dummy_dates import DummyDateCheck
 from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.questions import ColumnQuestions, format_answer
+from mtfed.data.sources.result_cells import parse_results
 from mtfed.data.sources.roles import lacks_end_column
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, StandardTable
 from mtfed.data.sources.tables import SourceTable
@@ -17,13 +18,10 @@ from mtfed.data.store.facts import ENCOUNTER_RULE, NO_TIME, PERIOD_LENGTHS, is_b
 from mtfed.data.store.statuses import list_excluded_statuses, list_unknown_statuses
 from mtfed.protocol.errors import DataError
 
-LITER_PATTERN = r"\d\s*[lL]$"
-FLAG_OR_LITERS = "L or low"
-"""It stands for the unit of a result such as `1.5 L`, until its code's other units have decided."""
 HAS_NUMBER = pl.coalesce("number_0", "number_1").is_not_null()
 
 _MAXIMUM_LISTED_COUNT = 20
-_VALUE, _TEXT = pl.col("value"), pl.col("text")
+_VALUE = pl.col("value")
 
 
 class EventParser:
@@ -72,7 +70,7 @@ class EventParser:
         frame = self._select_status(frame)
         if self._layout.is_wide:
             frame = self._move_birth_dates(self._layout.select_results(frame))
-        frame = self._parse_results(frame)
+        frame = parse_results(frame, file.values, summary)
         self._questions.observe_results(frame)
         file.truncation.observe_rows(frame)
         frame = self._apply_end_times(frame)
@@ -131,21 +129,6 @@ class EventParser:
         return frame.with_columns(
             status=pl.coalesce(exclusion, *(column.name for column in columns)),
             is_excluded=exclusion.is_not_null(),
-        )
-
-    def _parse_results(self, frame: pl.DataFrame) -> pl.DataFrame:
-        is_text = is_missing(_VALUE) & (_TEXT != "")
-        frame = frame.with_columns(value=pl.when(is_text).then(_TEXT).otherwise(_VALUE), is_text=is_text)
-        frame = self._file.values.parse_values(frame, "numeric_value", parse_result)
-        if frame["is_text"].any():  # A text such as 0389 is a code.
-            is_code = pl.col("is_text") & _VALUE.str.contains(r"^0\d")
-            frame = frame.with_columns(pl.when(~is_code).then(pl.col("number_0", "number_1")))
-        self._file.values.observe_values(self._summary, frame)
-        may_be_liters = pl.col("is_flagged") & _VALUE.str.contains(LITER_PATTERN)
-        is_annotated = pl.col("is_bound") | pl.col("is_flagged") | pl.col("value_unit").is_not_null()
-        return frame.with_columns(
-            unit=pl.coalesce("value_unit", "unit", pl.when(may_be_liters).then(pl.lit(FLAG_OR_LITERS))),
-            is_plain=~is_annotated & ~_VALUE.str.contains("/", literal=True),
         )
 
     def _apply_end_times(self, frame: pl.DataFrame) -> pl.DataFrame:

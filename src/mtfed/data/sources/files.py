@@ -10,6 +10,7 @@ from blake3 import blake3
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.rules.records import DataRules
 from mtfed.data.sources.cells import ValueParser, record_remark
+from mtfed.data.sources.csv.numbers import DECIMAL_MARKS
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import OffsetCheck, TimeParser
 from mtfed.data.sources.truncation import TruncationCheck
@@ -106,7 +107,10 @@ class SourceFile(ImportedFile):
         super().__init__(context, table.path)
         self._table, self._task, self.header_rules = table, task, table.rules
         self.times = TimeParser(table.path, context.options, context.offsets)
-        self.values = ValueParser(table, value_indexes, context.options.number_format)
+        is_typed = bool(value_indexes) and not all(map(table.has_text_type, value_indexes))
+        number_format = DECIMAL_MARKS[0] if is_typed else context.options.number_format
+        separator = table.csv.separator if table.csv else ","
+        self.values = ValueParser(table.path, separator, number_format, "pass --number-format")
         self.truncation = TruncationCheck(table)
         roles = table.rules.proposed | table.rules.stated
         self.summary.column_roles = {name: role for name, role in roles.items() if role}

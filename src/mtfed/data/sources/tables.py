@@ -28,7 +28,7 @@ BATCH_CELL_COUNT = 1_000_000
 
 _PARQUET_SUFFIXES = (".parquet", ".parq", ".pq")
 _TIME_FORMAT = "%Y-%m-%d %H:%M:%S%.f"
-_PADDING = "\0\ufeff\u200b" + "".join(filter(str.isspace, map(chr, range(0x3001))))
+PADDING = "\0\ufeff\u200b" + "".join(filter(str.isspace, map(chr, range(0x3001))))
 """Fixed-width exports pad with NUL, and concatenated files have a byte-order mark inside."""
 
 
@@ -64,7 +64,7 @@ class SourceTable(ABC):
         """Return how much has been read, and the total, if that is known."""
 
     def _remove_empty_rows(self, frame: pl.DataFrame, indexes: Sequence[int]) -> pl.DataFrame:
-        frame = frame.with_columns(pl.exclude("line").str.strip_chars(_PADDING))
+        frame = frame.with_columns(pl.exclude("line").str.strip_chars(PADDING))
         rows = frame.filter(pl.any_horizontal(pl.col(str(index)) != "" for index in indexes))
         self.empty_row_count += frame.height - rows.height
         return rows

@@ -3,6 +3,7 @@
 import re
 from datetime import datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 import polars as pl
 
@@ -100,7 +101,7 @@ class TimeParser:
         cells = frame.select("line", text=prefix).unique("text", keep="first", maintain_order=True)
         parsed = cells.clear() if self._options.time_unit else _parse_iso_times(cells)
         others = cells.join(parsed, "text", "anti", maintain_order="left")
-        rows = [self._parse_cell(line, text, name, advice) for line, text in others.iter_rows()]
+        rows = [self.parse_cell(line, text, name, advice) for line, text in others.iter_rows()]
         others = others.hstack(pl.DataFrame(rows, _SCHEMA, orient="row"))
         parsed = pl.concat([parsed, others], how="diagonal")
         if name:
@@ -144,7 +145,8 @@ class TimeParser:
             description = f"column {name} of {self._path} (line {line}: {text!r})"
             self._offsets.observe_times(description, has_offset=bool(self.has_offsets))
 
-    def _parse_cell(self, line: int, text: str, name: str | None, advice: str) -> tuple[object, ...]:
+    def parse_cell(self, line: int, text: str, name: str | None, advice: str = "") -> tuple[Any, ...]:
+        """Return a row of `_SCHEMA`."""
         try:
             cell = self._read_text(text)
         except ValueError as error:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector
 from mtfed.data.dataset import open_reader
 from mtfed.data.features.sparse_rows import RowFeatures
+from mtfed.data.importing.patient_import import PatientImporter, SourcePatient
 from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.patient import MODIFIER_COLUMN, Patient, PatientReader, StoredPatient
@@ -54,26 +55,30 @@ class Scorer:
     def convert_events(self, events: pl.DataFrame, prediction_time: datetime) -> StoredPatient:
         return self._patient_reader[0].convert_events(events, prediction_time)
 
+    def import_patient(self, source: SourcePatient) -> StoredPatient:
+        with self._lock:
+            return self._patient_reader[2].import_patient(source)
+
     def score_patient(
         self, stored: StoredPatient, tasks: Mapping[str, TaskSettings], *, explain: int = 0
     ) -> tuple[pl.DataFrame, Patient]:
         """Like `Predictor.score`, for trained `tasks`. The patient has the warnings, which are not raised."""
         with self._lock:
-            reader, checker = self._patient_reader
+            reader, checker, _ = self._patient_reader
             patient = reader.read_patient(stored)
             keys = (patient.row[name].to_numpy() for name in ROW_KEY)
             rows = patient.row.hstack(describe_rows([checker.find_marks(patient.events)], *keys))
             return self.predict_rows(rows, patient.features, tasks, {}, explain), patient
 
     @functools.cached_property
-    def _patient_reader(self) -> tuple[PatientReader, InputChecker]:
+    def _patient_reader(self) -> tuple[PatientReader, InputChecker, PatientImporter]:
         features, rules = self._export.definition.features, self._export.rules or DataRules()
         mapping, modifier_columns = CodeMapping.from_records(rules.mapping), [MODIFIER_COLUMN]
-        if self._data_directory is not None:
-            directory = resolve_directory(self._data_directory)
+        if directory := self._data_directory and resolve_directory(self._data_directory):
             reader = open_reader(directory, UNRESTRICTED, select_directory_rules(self._export, directory))
             rules, mapping, modifier_columns = reader.rules, reader.mapping, reader.modifier_columns
-        return PatientReader(features, rules, mapping, modifier_columns), InputChecker(features, mapping)
+        patient_reader = PatientReader(features, rules, mapping, modifier_columns)
+        return patient_reader, InputChecker(features, mapping), PatientImporter(rules, directory)
 
     def predict_rows(
         self,
