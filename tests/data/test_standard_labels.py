@@ -1,0 +1,176 @@
+"""The templates give a stay its true label, or none. Unmarked cases are controls."""
+
+import polars as pl
+import pytest
+
+from tests.data.standard_records import (
+    ADMISSION,
+    COLLECTION,
+    DATA_END,
+    DAY,
+    DISCHARGE,
+    HOUR,
+    PATIENT_DIED,
+    STILL_PATIENT,
+    ImportTarget,
+    accept_refusal,
+    create_death,
+    create_encounter,
+    create_measurement,
+    create_observation,
+    create_patient,
+    create_quantity,
+    create_reference,
+    create_visit,
+    format_instant,
+)
+from tests.support.open_bugs import create_open_case
+
+
+@pytest.fixture
+def target(tmp_path):
+    return ImportTarget(tmp_path)
+
+
+LAST_RESULT = create_measurement(DATA_END, person_id=2)
+"""It completes the follow-up of subject 1."""
+IN_HOSPITAL, DISCHARGED, DIED = range(3)
+WEEK_END = ADMISSION + 7 * DAY
+
+
+@pytest.mark.parametrize(
+    "hours", [6, create_open_case(30, reason="a long emergency visit is a stay although another follows")]
+)
+def test_an_emergency_visit_before_a_fatal_stay_is_no_survived_stay(target, hours):
+    end = ADMISSION - HOUR / 12
+    visit = create_visit(end - hours * HOUR, end, visit_occurrence_id=2, visit_concept_id=9203)
+    tables = {"death": [create_death(DISCHARGE)], "measurement": [LAST_RESULT]}
+    target.import_omop(visit_occurrence=[visit, create_visit()], **tables)
+    assert (set(target.derive_values("mortality")), target.derive_labels("readmission")) == ({True}, [])
+
+
+@pytest.mark.parametrize(
+    "hours", [0, create_open_case(3, reason="the template excludes only a death at the discharge's instant")]
+)
+def test_a_death_before_the_recorded_discharge_gives_no_readmission_label(target, hours):
+    death = create_death(DISCHARGE - hours * HOUR)
+    target.import_omop(visit_occurrence=[create_visit()], death=[death], measurement=[LAST_RESULT])
+    assert target.derive_labels("readmission") == []
+
+
+@pytest.mark.parametrize(
+    "is_nested", [False, create_open_case(True, reason="each admission is paired with the next discharge")]
+)
+@pytest.mark.parametrize(
+    ("task", "column", "survival_values"),
+    [
+        ("mortality", "boolean_value", {False}),
+        ("first_week_outcome", "integer_value", {DISCHARGED}),
+        ("readmission", "boolean_value", {False, True}),
+    ],
+)
+def test_intensive_care_within_a_fatal_stay_is_no_survived_stay(
+    target, is_nested, task, column, survival_values
+):
+    end = ADMISSION + 19 * DAY
+    inner = create_visit(ADMISSION + 2 * DAY, ADMISSION + 4 * DAY, visit_occurrence_id=2)
+    visits = [create_visit(end=end), *[inner | {"visit_concept_id": 32037}] * is_nested]
+    target.import_omop(visit_occurrence=visits, death=[create_death(end)], measurement=[LAST_RESULT])
+    assert survival_values.isdisjoint(target.derive_values(task, column))
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        "visit_type_concept_id",
+        create_open_case("discharged_to_concept_id", reason="'Still patient' is read only as a visit's type"),
+    ],
+)
+def test_an_ongoing_stay_has_no_length(target, column):
+    target.import_omop(visit_occurrence=[create_visit(**{column: STILL_PATIENT})])
+    assert target.derive_labels("length_of_stay") == []
+
+
+@pytest.mark.parametrize(
+    "is_planned", [False, create_open_case(True, reason="excluded rows count toward the end of the data")]
+)
+def test_a_planned_encounter_does_not_extend_the_follow_up(target, is_planned):
+    subject = create_reference("Patient/2")
+    result = create_observation(time=DISCHARGE + 3 * DAY, subject=subject, valueInteger=1)
+    planned = create_encounter("planned", DATA_END, None, subject=subject, status="planned")
+    target.import_fhir(create_encounter(), result, *[planned] * is_planned)
+    assert target.derive_values("readmission", "float_value") == [pytest.approx(3)]
+
+
+@pytest.mark.parametrize(
+    ("value", "unit"),
+    [(230, "10*3/uL"), create_open_case(230_000, "/uL", reason="a baseline is compared in any unit")],
+)
+def test_a_stable_platelet_count_in_two_units_is_no_sepsis(target, value, unit):
+    time = COLLECTION + DAY
+    with accept_refusal("/uL"):
+        target.import_fhir(
+            create_encounter(),
+            create_observation("culture", "600-7", time, valueString="No growth"),
+            create_observation("first", "777-3", valueQuantity=create_quantity(value, unit)),
+            create_observation("second", "777-3", time, valueQuantity=create_quantity(228, "10*3/uL")),
+            create_observation(time=DATA_END, subject=create_reference("Patient/2"), valueInteger=1),
+        )
+        assert True not in target.derive_values("sepsis_onset")
+
+
+@pytest.mark.parametrize(
+    "local_code", ["21", create_open_case("20", reason="any source value is read as a US claim code")]
+)
+def test_a_discharge_home_is_no_death_whatever_its_local_code(target, local_code):
+    visit = create_visit(discharged_to_concept_id=581476, discharged_to_source_value=local_code)
+    with accept_refusal("discharged_to"):
+        target.import_omop(visit_occurrence=[visit])
+        assert target.derive_values("mortality") == [False]
+
+
+@pytest.mark.parametrize(
+    "concept_id", [PATIENT_DIED, create_open_case(32218, reason="'Expired' is not among the fatal concepts")]
+)
+def test_a_fatal_disposition_without_a_death_row_is_a_death(target, concept_id):
+    target.import_omop(visit_occurrence=[create_visit(discharged_to_concept_id=concept_id)])
+    assert target.derive_values("mortality") == [True]
+
+
+@pytest.mark.parametrize(
+    "death",
+    [
+        {"deceasedDateTime": format_instant(DISCHARGE)},
+        create_open_case({"deceasedBoolean": True}, reason="Patient.deceasedBoolean is not read"),
+    ],
+)
+def test_a_deceased_patient_is_no_survivor_without_a_warning(target, death):
+    with accept_refusal("deceasedBoolean"):
+        output = target.import_fhir(create_patient(**death), create_encounter())
+        assert False not in target.derive_values("mortality") or "deceasedBoolean" in output
+
+
+@pytest.mark.parametrize(
+    ("discharge", "death"),
+    [
+        (ADMISSION + 3 * DAY, ADMISSION + 3 * DAY),
+        create_open_case(None, ADMISSION + 3 * DAY, reason="the template needs a discharge beside a death"),
+        create_open_case(WEEK_END - HOUR, WEEK_END.date(), reason="a dated death is known after the week"),
+    ],
+)
+def test_a_death_in_the_first_week_has_no_other_class(target, discharge, death):
+    events = {"HOSPITAL_ADMISSION": ADMISSION, "HOSPITAL_DISCHARGE": discharge, "MEDS_DEATH": death}
+    rows = [f"1,{time},{code}\n" for code, time in events.items() if time]
+    rows += [f"2,{DATA_END},HOSPITAL_ADMISSION\n", f"2,{DATA_END + HOUR},HOSPITAL_DISCHARGE\n"]
+    target.import_text("subject_id,time,code\n" + "".join(rows))
+    labels = target.derive_labels("first_week_outcome")
+    assert {row["integer_value"] for row in labels if row["subject_id"] == 1} <= {DIED}
+
+
+@pytest.mark.parametrize("last_class", [2, create_open_case(1, reason="0 and 1 are stored as booleans")])
+def test_class_indexes_stay_numbers_if_the_first_file_lacks_the_higher_classes(target, tmp_path, last_class):
+    rows = "".join(f"{subject},{DISCHARGE},{index}\n" for subject, index in enumerate((0, 1, last_class)))
+    (path := tmp_path / "stage.csv").write_text("subject_id,prediction_time,integer_value\n" + rows)
+    events = "".join(f"{subject},{ADMISSION},HR,8{subject}\n" for subject in range(3))
+    target.import_text("subject_id,time,code,numeric_value\n" + events, "--labels", path)
+    assert "boolean_value" not in pl.read_parquet(target.directory / "labels/stage/*.parquet").columns

@@ -1,0 +1,115 @@
+"""A billed record or a late result is no feature before it is known. Unmarked cases are controls."""
+
+import pytest
+
+from tests.data.standard_records import (
+    ADMISSION,
+    COLLECTION,
+    DAY,
+    DISCHARGE,
+    HL7,
+    HOUR,
+    SEPSIS_CODE,
+    SNOMED,
+    ImportTarget,
+    accept_refusal,
+    create_condition,
+    create_diagnosis,
+    create_encounter,
+    create_observation,
+    create_reference,
+    create_report,
+    create_resource,
+    create_visit,
+    format_instant,
+)
+from tests.support.exports import create_concept
+from tests.support.open_bugs import create_open_case, mark_open_bug
+
+
+@pytest.fixture
+def target(tmp_path):
+    return ImportTarget(tmp_path)
+
+
+UNKNOWN_VISIT = "a record whose visit has no start counts as charted"
+FINAL_STATUS = "the status is not among those of a final diagnosis"
+
+
+@pytest.mark.parametrize(
+    "visit_id", [None, create_open_case(99, reason=UNKNOWN_VISIT), create_open_case(0, reason=UNKNOWN_VISIT)]
+)
+def test_a_diagnosis_of_an_unknown_visit_is_not_known_at_the_admission(target, visit_id):
+    with accept_refusal("visit_occurrence_id"):
+        diagnosis = create_diagnosis(visit_occurrence_id=visit_id)
+        target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[diagnosis])
+        assert all(time >= DISCHARGE for time in target.list_known_times(SEPSIS_CODE))
+
+
+@pytest.mark.parametrize(
+    "status",
+    [32896, create_open_case(4230359, reason=FINAL_STATUS), create_open_case(32895, reason=FINAL_STATUS)],
+)
+def test_a_final_or_death_diagnosis_is_known_at_the_discharge(target, status):
+    diagnosis = create_diagnosis(ADMISSION + HOUR, condition_status_concept_id=status)
+    target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[diagnosis])
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+@pytest.mark.parametrize("encounter", ["stay", create_open_case("ward", reason="partOf is not followed")])
+def test_a_billed_diagnosis_of_a_ward_is_known_when_the_whole_stay_ends(target, encounter):
+    ward = create_encounter("ward", end=ADMISSION + 10 * HOUR, partOf=create_reference("Encounter/stay"))
+    condition = create_condition(encounter=create_reference(f"Encounter/{encounter}"))
+    target.import_fhir(create_encounter(), ward, condition)
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+@pytest.mark.parametrize(
+    "is_translated", [False, create_open_case(True, reason="each coding is classified as billed by itself")]
+)
+def test_each_coding_of_a_billed_procedure_is_known_at_the_discharge(target, is_translated):
+    code = create_concept("http://www.cms.gov/Medicare/Coding/ICD10", "5A1945Z")
+    code["coding"] += [{"system": SNOMED, "code": "40617009"}] * is_translated
+    elements = {"encounter": create_reference("Encounter/stay"), "status": "completed", "code": code}
+    procedure = create_resource("Procedure", "a", performedDateTime=format_instant(ADMISSION), **elements)
+    target.import_fhir(create_encounter(), procedure)
+    times = target.list_known_times("ICD10PCS//5A1945Z") + target.list_known_times("SNOMED//40617009")
+    assert set(times) == {DISCHARGE}
+
+
+@pytest.mark.parametrize(
+    "has_reference", [True, create_open_case(False, reason="Encounter.diagnosis is not read")]
+)
+def test_a_discharge_diagnosis_with_an_earlier_onset_is_known_at_the_discharge(target, has_reference):
+    use = create_concept(f"{HL7}diagnosis-role", "DD")
+    stay = create_encounter(diagnosis=[{"condition": create_reference("Condition/diagnosis"), "use": use}])
+    elements = {"encounter": create_reference("Encounter/stay")} if has_reference else {}
+    target.import_fhir(stay, create_condition(onsetDateTime=format_instant(ADMISSION - DAY), **elements))
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+@pytest.mark.parametrize(
+    "is_in_report", [True, create_open_case(False, reason="Observation.hasMember is not followed")]
+)
+def test_a_member_of_a_panel_is_known_when_the_report_is_issued(target, is_in_report):
+    panel = create_observation("panel", "600-7", hasMember=[create_reference("Observation/organism")])
+    organism = create_observation("organism", "634-6", valueString="Escherichia coli")
+    report = create_report(["Observation/panel", *["Observation/organism"] * is_in_report], DISCHARGE)
+    target.import_fhir(panel, organism, report)
+    assert target.list_known_times("LOINC//634-6") == [DISCHARGE]
+
+
+@mark_open_bug("a wide table without a later time has no evidence that a column is an outcome")
+def test_an_outcome_column_of_a_wide_table_is_not_known_at_the_admission(target):
+    rows = "".join(f"{index},{ADMISSION},{70 + index},{index % 2}\n" for index in range(40))
+    with accept_refusal("died"):
+        target.import_text("subject_id,time,heart_rate,died\n" + rows, "--wide")
+        assert ADMISSION not in target.list_known_times("died")
+
+
+@mark_open_bug("a column with a duration is not read as a delay")
+def test_a_result_is_not_known_before_its_turnaround_time_has_passed(target):
+    rows = "".join(f"{index},{COLLECTION},LACTATE,2.{index},180\n" for index in range(40))
+    with accept_refusal("turnaround_minutes"):
+        target.import_text("subject_id,time,code,numeric_value,turnaround_minutes\n" + rows)
+        assert min(target.list_known_times("LACTATE")) >= COLLECTION + 3 * HOUR

@@ -1,0 +1,131 @@
+"""Each record of an export is imported, or reported with its reason. Unmarked cases are controls."""
+
+import json
+
+import pytest
+
+from mtfed.protocol.errors import MtfedError
+from tests.data.standard_records import (
+    CREATININE_CODE,
+    HL7,
+    INPATIENT_VISIT,
+    SEPSIS_CODE,
+    ImportTarget,
+    accept_refusal,
+    create_diagnosis,
+    create_encounter,
+    create_observation,
+    create_patient,
+    create_reference,
+    create_report,
+    create_visit,
+)
+from tests.support.exports import write_fhir_export
+from tests.support.open_bugs import create_open_case
+
+
+@pytest.fixture
+def target(tmp_path):
+    return ImportTarget(tmp_path)
+
+
+OTHER_INPATIENT_CONCEPTS = [
+    create_open_case(concept_id, reason="a visit concept outside a fixed list is an outpatient visit")
+    for concept_id in (8971, 8920, 581382, 581384)
+]
+IDENTIFIER = {"system": "http://hospital.example/record-number", "value": "52"}
+
+
+def count_admissions(target):
+    return len(target.read_stored_rows("HOSPITAL_ADMISSION"))
+
+
+@pytest.mark.parametrize("concept_id", [INPATIENT_VISIT, *OTHER_INPATIENT_CONCEPTS])
+def test_each_inpatient_visit_concept_gives_an_admission(target, concept_id):
+    with accept_refusal(str(concept_id)):
+        target.import_omop(visit_occurrence=[create_visit(visit_concept_id=concept_id)])
+        assert count_admissions(target) == 1
+
+
+@pytest.mark.parametrize(
+    ("system", "code"),
+    [("v3-ActCode", "IMP"), create_open_case("v2-0004", "I", reason="an unknown class is outpatient")],
+)
+def test_each_inpatient_encounter_class_gives_an_admission(target, system, code):
+    with accept_refusal(system):
+        target.import_fhir(create_encounter(**{"class": {"system": HL7 + system, "code": code}}))
+        assert count_admissions(target) == 1
+
+
+@pytest.mark.parametrize(
+    "is_linked", [False, create_open_case(True, reason="the subjects of partOf are not compared")]
+)
+def test_a_newborns_stay_within_the_mothers_is_an_admission(target, is_linked):
+    elements = {"partOf": create_reference("Encounter/stay")} if is_linked else {}
+    birth = create_encounter("birth", subject=create_reference("Patient/2"), **elements)
+    target.import_fhir(create_encounter(), birth)
+    assert count_admissions(target) == 2
+
+
+@pytest.mark.parametrize("is_contained", [False, create_open_case(True, reason="contained is not read")])
+def test_a_result_that_its_report_contains_is_imported(target, is_contained):
+    result = create_observation(valueInteger=4)
+    separate = [result, create_report(["Observation/result"])]
+    resources = [create_report(["#result"], contained=[result])] if is_contained else separate
+    target.import_fhir(create_patient(), *resources)
+    assert [row["numeric_value"] for row in target.read_stored_rows(CREATININE_CODE)] == [4]
+
+
+@pytest.mark.parametrize(
+    "elements",
+    [
+        {},
+        create_open_case({"subject": {"identifier": IDENTIFIER}}, reason="a subject needs a reference"),
+        create_open_case({"start": None}, reason="a period without a start gives no event"),
+    ],
+)
+def test_an_encounter_is_imported_or_reported_as_skipped(target, elements):
+    with accept_refusal("Encounter"):
+        output = target.import_fhir(create_patient(identifier=[IDENTIFIER]), create_encounter(**elements))
+        assert target.read_stored_rows("HOSPITAL_DISCHARGE") or "skipped" in output.lower()
+
+
+@pytest.mark.parametrize("suffix", [".ndjson", create_open_case(".json", reason="other files are ignored")])
+def test_each_file_of_a_fhir_export_is_read_or_named(target, tmp_path, suffix):
+    export = write_fhir_export(tmp_path / "export", [create_patient(), create_observation(valueInteger=1)])
+    name = f"Observation.001{suffix}"
+    (export / "Observation.000.ndjson").rename(export / name)
+    with accept_refusal(name):
+        output = target.import_export("fhir", export)
+        assert target.read_stored_rows(CREATININE_CODE) or name in output
+
+
+@pytest.mark.parametrize(
+    "code_count", [20, create_open_case(120, reason="a regular expression has at most 1,024 characters")]
+)
+def test_a_predicate_may_list_many_codes_in_one_regular_expression(target, tmp_path, code_count):
+    target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[create_diagnosis()])
+    pattern = "|".join([SEPSIS_CODE, *(f"ICD10CM//S72.{index:03}" for index in range(code_count))])
+    window = {"start": "trigger", "end": "start + 7d", "start_inclusive": True, "end_inclusive": True}
+    definition = {
+        "predicates": {"admission": {"code": "HOSPITAL_ADMISSION"}, "outcome": {"code": {"regex": pattern}}},
+        "trigger": "admission",
+        "windows": {"target": window | {"label": "outcome", "index_timestamp": "start"}},
+    }
+    (tmp_path / "tasks").mkdir()
+    (tmp_path / "tasks/outcome.yaml").write_text(json.dumps(definition))
+    try:
+        outcome = target.derive_values("outcome")
+    except MtfedError as error:
+        outcome = error
+    assert outcome == [True]
+
+
+@pytest.mark.parametrize("year", ["1981", create_open_case("1,981", reason="a year is read as digits only")])
+def test_a_year_of_birth_may_have_a_thousands_separator(target, year):
+    try:
+        target.import_omop(person=[{"person_id": 1, "gender_concept_id": 8532, "year_of_birth": year}])
+        outcome = [row["time"].year for row in target.read_stored_rows("MEDS_BIRTH")]
+    except MtfedError as error:
+        outcome = error
+    assert outcome == [1981]
