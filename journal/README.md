@@ -253,6 +253,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Failures within the documented limits](failures-within-the-limits.md)
 - [Changing absences hid a falling score](fall-hidden-by-absences.md)
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
+- [Correct sites were told that their labels are wrong](false-label-alarms.md)
+- [Referral hospitals and specialty sites withheld correct labels](referral-sites-withheld.md)
+- [A withholding blocked the evidence that would end it](withholding-without-end.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from mtfed.protocol.label_checks import LabelReference
+from mtfed.protocol.label_checks import LabelCheck, LabelReference
 from mtfed.tasks.label_evidence import LabelEvidence, NoisyCounts
+from mtfed.tasks.label_verdict import LabelVerdict
 from mtfed.tasks.votes import LOG_ODDS_SCALE, VOTE_NOISE_SCALE
 
 REFERENCE = LabelReference(head_version=5, log_odds=-2.0, log_odds_ratio=1.5)
@@ -43,5 +44,8 @@ def test_two_votes_have_no_median():
 def test_only_the_opposite_of_the_median_site_is_a_contradiction(table, expected_text):
     table = np.array(table, float)
     evidence = LabelEvidence(class_counts=NoisyCounts(table.sum(1), 4), table=NoisyCounts(table, 4))
-    text = evidence.describe_contradiction(REFERENCE, is_withheld=False)
+    verdict = LabelVerdict(is_cumulative=False)
+    verdict.add_measurement(REFERENCE.head_version, evidence)
+    check = LabelCheck(head_version=5, collects_votes=False, reference=REFERENCE, pair_count=35)
+    text = verdict.decide_round(check, round_number=6)
     assert expected_text in text if expected_text else text is None

@@ -151,7 +151,8 @@ def plan_round(
     `tasks_below_minimum` has the tasks of every `ClassMinimumError` since `base`.
     """
     member_counts = select_label_counts(settings, label_counts)
-    voting = LabelVoting(member_counts, site_policies)
+    base_state, quorums = read_state(base), compute_quorums(settings, member_counts, previous_quorums)
+    voting = LabelVoting(member_counts, site_policies, quorums.heads, base_state, retraining_count)
     label_counts = {**label_counts, **voting.remove_withheld_tasks()}
     noisy_counts = select_label_counts(
         settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
@@ -160,7 +161,6 @@ def plan_round(
         select_label_counts(settings, label_counts), settings.aggregation, noisy_counts
     )
     policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
-    base_state = read_state(base)
     robust_tasks = _list_robust_tasks(capped_counts, base_state, tasks_below_minimum)
     possible_trainers = select_encoder_counts(
         capped_counts, policies, pooled_tasks=robust_tasks, untrained_tasks=list_idle_tasks(base, base_state)
@@ -193,7 +193,6 @@ def plan_round(
         code = plan_code(
             definition, settings, measured_rms or (), round_number=round_number, site_count=len(capped_counts)
         )
-    quorums = compute_quorums(settings, member_counts, previous_quorums)
     pooled_tasks = robust_tasks if code else ()
     plan = RoundPlan(
         epoch=epoch,

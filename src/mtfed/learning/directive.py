@@ -18,7 +18,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     """Whether the plan has an `UplinkCode`."""
     extra_fields: ExtraFields = {}
     label_checks: dict[OutputName, LabelCheck] = {}
-    """`aggregation` adds them."""
+    withholding_sites: dict[Name, tuple[Name, ...]] = {}
+    """`aggregation` adds both. This one is by task."""
     path_states: dict[OutputName, PathState] = {}
     """The linear paths that the round trains."""
     task_weights: dict[Name, NonNegative]

@@ -258,6 +258,8 @@ class LearnerState(Struct, frozen=True, kw_only=True):
     label_references: dict[OutputName, LabelReference] = {}
     withholding_counts: dict[Name, PositiveCount] = {}
     """The sites that withheld each task in the last round."""
+    overruled_cycles: dict[Name, Count] = {}
+    """By task, the `Cycle.base_version` of the last cycle that has made its withholding sites resume."""
     removed_heads: dict[Name, Count] = {}
     """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
     expected_rms: tuple[Positive, ...] | UnsetType = UNSET

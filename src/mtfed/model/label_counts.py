@@ -52,7 +52,7 @@ def measure_evidence(
         row_counts = np.array([index.count_rows(mask) for mask in masks])
         if not task_type.is_continuous:
             class_counts[task] = add_noise(task, (row_counts / row_counts.sum(0).clip(min=1)).sum(1))
-        if task in model.heads:
+        if task in model.heads and not model.is_constant(task):
             samples[task] = [
                 _select_rows(index, order[subject_counts[order] > 0][:size], mask, row_key)
                 for subject_counts, mask in zip(row_counts, masks, strict=True)

@@ -9,7 +9,9 @@ from mtfed.learning.weights import (
     normalize_weights,
 )
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import Assignment, Member, RoundPlan
 
 
@@ -19,6 +21,15 @@ def get_member(plan: RoundPlan, site_id: str) -> Member:
             ErrorCode.NOT_MEMBER, f"site {site_id} is not a member of round {plan.round_number}"
         )
     return plan.members[site_id]
+
+
+def _select_label_checks(plan: RoundPlan, site_id: str) -> dict[str, LabelCheck]:
+    directive = get_directive(plan)
+    tasks = {task for task, site_ids in directive.withholding_sites.items() if site_id in site_ids}
+    return {
+        output: replace(check, is_withheld=True) if get_task_name(output) in tasks else check
+        for output, check in directive.label_checks.items()
+    }
 
 
 def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
@@ -47,7 +58,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         extra_fields={
             task: fields for task, fields in get_directive(plan).extra_fields.items() if task in shares
         },
-        label_checks=get_directive(plan).label_checks,
+        label_checks=_select_label_checks(plan, site_id),
         shares_validation_noise=plan.masking is not None,
         is_last_round_unread=plan.is_last_round_unread,
     )

@@ -17,6 +17,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import PrivacyLedger
 from mtfed.tasks import TaskType, create_task_type
 from mtfed.tasks.label_evidence import LabelEvidence, NoisyCounts
+from mtfed.tasks.label_verdict import LabelVerdict
 from mtfed.tasks.statistics import Doubles, TaskStatistics
 from mtfed.tasks.votes import VOTE_FIELD, VOTE_LENGTH, VOTE_NOISE_SCALE
 
@@ -48,9 +49,7 @@ class LabelChecker:
         self._policy = policy
         self._ledger = ledger
         self._key = derive_key(secret_seed, "label check")
-        self._evidence: dict[str, LabelEvidence] = {}
-        self._explanations: dict[str, str] = {}
-        self._scored_versions: dict[str, int] = {}
+        self._verdicts: dict[str, LabelVerdict] = {}
         self._round: tuple[Model, Assignment, dict[str, TaskType]] | None = None
 
     def check_labels(
@@ -60,59 +59,64 @@ class LabelChecker:
         tasks: Collection[str],
         report_progress: Callable[[], None],
     ) -> Collection[str]:
-        """Return those of the admitted `tasks` to withhold. It scores `model` only if a vote needs that."""
+        """Return those of the admitted `tasks` to withhold. It scores `model` only where that is needed."""
         directive = assignment.directive
         tasks = [task for task in tasks if task in directive.tasks]
         checks = {
             task: directive.label_checks[task] for task in sorted(tasks) if task in directive.label_checks
         }
         task_types = {task: create_task_type(directive.tasks[task]) for task in checks}
+        # Under a budget, a new checker has no evidence with which to continue a withholding.
+        adopts_verdicts = self.withheld_tasks is None and self._ledger is None
+        self._verdicts = verdicts = {
+            task: self._verdicts.get(task)
+            or LabelVerdict(
+                is_cumulative=self._ledger is not None,
+                is_withheld=adopts_verdicts and checks[task].is_withheld,
+            )
+            for task in checks
+        }
         if self._ledger is not None:
             self._round = model, assignment, task_types
-        elif due_versions := {
-            task: check.head_version
-            for task, check in checks.items()
-            if (version := self._scored_versions.get(task, -1)) != check.head_version
-            and (check.collects_votes or (check.reference and check.reference.head_version > version))
-        }:
+        elif due_tasks := [task for task, check in checks.items() if verdicts[task].needs_measurement(check)]:
             with self._encoder.use_fast_kernels(), self._encoder.report_batches(report_progress):
-                self._evidence |= measure_evidence(
+                measurements = measure_evidence(
                     self._encoder,
                     model,
                     self.dataset,
-                    {task: task_types[task] for task in due_versions},
+                    {task: task_types[task] for task in due_tasks},
                     key=self._key,
                     has_noise=self._policy.minimum_subject_count > 0,
                 )
-            self._scored_versions |= due_versions
-        previous = self._explanations
-        self._explanations = {
-            task: text
-            for task, text in previous.items()
-            if task not in checks or not (checks[task].reference or checks[task].is_overruled)
+            for task, evidence in measurements.items():
+                verdicts[task].add_measurement(checks[task].head_version, evidence)
+        self.withheld_tasks = {
+            get_task_name(task): f"{text}. Check whether labels/{get_task_name(task)}/ is inverted or has "
+            "another definition. The site trains the task again once that is corrected"
+            for task, check in checks.items()
+            if (text := verdicts[task].decide_round(check, assignment.round_number))
         }
-        for task, check in checks.items():
-            evidence = self._evidence.get(task, LabelEvidence())
-            if check.reference and (
-                text := evidence.describe_contradiction(check.reference, is_withheld=task in previous)
-            ):
-                self._explanations[task] = previous.get(task) or (
-                    f"{text}. Check whether labels/{get_task_name(task)}/ is inverted or has another "
-                    "definition. The site trains the task again once that is corrected"
-                )
-        self.withheld_tasks = {get_task_name(output): text for output, text in self._explanations.items()}
         return self.withheld_tasks
+
+    def release_tables(self) -> None:
+        """Under a budget, pay for the evidence of a round in which the site withholds all of its tasks."""
+        if self._ledger is not None and self._ledger.count_remaining_rounds():
+            self._release_round(np.zeros(0), table_fraction=1.0, cost_fraction=TABLE_COST_FRACTION)
+        self._round = None
 
     def release_sums(self, sums: Doubles) -> NoisySums:
         """Release a round's `sums` at all but `TABLE_COST_FRACTION` of its cost, with the tasks' tables."""
+        return self._release_round(sums, table_fraction=TABLE_COST_FRACTION, cost_fraction=1.0)
+
+    def _release_round(self, sums: Doubles, *, table_fraction: float, cost_fraction: float) -> NoisySums:
         assert self._ledger is not None and self._round is not None
         ledger, (model, assignment, task_types) = self._ledger, self._round
-        sum_factor, table_factor = math.sqrt(1 - TABLE_COST_FRACTION), math.sqrt(TABLE_COST_FRACTION)
+        sum_factor, table_factor = math.sqrt(1 - table_fraction) or 1.0, math.sqrt(table_fraction)
         checks = assignment.directive.label_checks
         key = derive_key(self._key, str(assignment.round_number))
         tables = count_tables(self._encoder, model, self.dataset, task_types, checks, key=key)
         table_factor /= math.sqrt(max(len(tables), 1))
-        cost = ledger.compute_round_cost(assignment.directive.budget_share)
+        cost = cost_fraction * ledger.compute_round_cost(assignment.directive.budget_share)
         values = ledger.release_sums(np.append(sum_factor * sums, table_factor * tables), cost)
         variance = 1 / cost / table_factor**2
         for task, table in zip(task_types, values[len(sums) :].reshape(-1, 2, 2) / table_factor, strict=True):
@@ -121,7 +125,7 @@ class LabelChecker:
             added = LabelEvidence(
                 class_counts=class_counts, table=NoisyCounts(table, variance) if is_scored else None
             )
-            self._evidence[task] = self._evidence.get(task, LabelEvidence()).add_release(added)
+            self._verdicts[task].add_measurement(checks[task].head_version, added)
         return NoisySums(
             values=values[: len(sums)] / sum_factor, noise_scale=1 / math.sqrt(cost) / sum_factor, cost=cost
         )
@@ -131,8 +135,8 @@ class LabelChecker:
         directive, self._round = assignment.directive, None
         for task, values in statistics.items():
             if directive.extra_fields.get(task, {}).get(VOTE_FIELD) == VOTE_LENGTH:
-                evidence = self._evidence.get(task) if self._policy.reports_metrics else None
-                votes = (evidence or LabelEvidence()).encode_votes()
+                verdict = self._verdicts.get(task) if self._policy.reports_metrics else None
+                votes = (verdict.evidence if verdict else LabelEvidence()).encode_votes()
                 key = derive_key(self._key, task, str(assignment.round_number), votes.tobytes())
                 scale = VOTE_NOISE_SCALE / math.sqrt(directive.noise_site_counts[task])
                 values[VOTE_FIELD] = votes + scale * draw_normal_vector(key, VOTE_LENGTH)

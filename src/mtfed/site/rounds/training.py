@@ -136,6 +136,8 @@ class SiteTrainer:
             if task not in withheld_tasks
         }
         if withheld_tasks and not assigned_weights:
+            with translate_errors(DeclineReason.TRAINING_ERROR):
+                self.label_checker.release_tables()
             message = f"the site withholds its assigned tasks {sorted(withheld_tasks)}"
             raise DeclineError(DeclineReason.CONTRADICTING_LABELS, message)
         protected_tasks = self.list_protected_tasks(assignment)
