@@ -119,3 +119,14 @@ async def test_a_revoked_operators_invitation_enrolls_no_site(
     if is_rotated:
         await run_command("coordinator", "rotate-token")
     assert not await is_accepted(enroll_with_invitation(invitation, "alpha"))
+
+
+@pytest.mark.parametrize("user", [(), create_open_case(OPERATOR, reason="admin/ has no record of it")])
+async def test_a_site_that_was_revoked_after_the_backup_stays_revoked(
+    cluster, enroll_with_invitation, tmp_path, user
+):
+    await enroll_with_invitation(await invite_site(tmp_path, "alpha"), "alpha")
+    await run_command("coordinator", "backup", "--output-directory", "backup")
+    await run_command("admin", "revoke", "alpha", *user)
+    async with restore_backup(cluster, tmp_path):
+        assert not await is_accepted(run_command("site", "accept-epoch", 2, "--state-directory", "alpha"))

@@ -16,6 +16,7 @@ from tests.data.standard_records import (
     create_condition,
     create_diagnosis,
     create_encounter,
+    create_measurement,
     create_observation,
     create_reference,
     create_report,
@@ -113,3 +114,21 @@ def test_a_result_is_not_known_before_its_turnaround_time_has_passed(target):
     with accept_refusal("turnaround_minutes"):
         target.import_text("subject_id,time,code,numeric_value,turnaround_minutes\n" + rows)
         assert min(target.list_known_times("LACTATE")) >= COLLECTION + 3 * HOUR
+
+
+@mark_open_bug("times that are all written in UTC give days of UTC")
+def test_a_dated_result_is_not_known_before_its_day_ends_west_of_utc(target):
+    rows = f"1,{format_instant(ADMISSION)},HR,80\n1,{ADMISSION.date()},LACTATE,4.2\n"
+    end_in_new_york = ADMISSION.replace(hour=4, minute=0) + DAY
+    with accept_refusal("time_zone"):
+        target.import_text("subject_id,time,code,numeric_value\n" + rows)
+        assert target.list_known_times("LACTATE")[0] >= end_in_new_york
+
+
+@mark_open_bug("OMOP has no time of reporting, and the import asks for no delay")
+def test_an_omop_culture_result_is_not_known_when_its_specimen_is_taken(target):
+    concept = {"concept_id": 3023368, "vocabulary_id": "LOINC", "concept_code": "600-7"}
+    culture = create_measurement(measurement_concept_id=3023368, unit_concept_id=0)
+    with accept_refusal("delay"):
+        target.import_omop(measurement=[culture], concept=[concept])
+        assert target.list_known_times("LOINC//600-7")[0] > COLLECTION

@@ -1,10 +1,13 @@
 """Each record of an export is imported, or reported with its reason. Unmarked cases are controls."""
 
 import json
+import warnings
 
 import pytest
 
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import MtfedError
+from tests.data.samples import NOW, load_features, write_meds
 from tests.data.standard_records import (
     CREATININE_CODE,
     HL7,
@@ -21,7 +24,7 @@ from tests.data.standard_records import (
     create_visit,
 )
 from tests.support.exports import write_fhir_export
-from tests.support.open_bugs import create_open_case
+from tests.support.open_bugs import create_open_case, mark_open_bug
 
 
 @pytest.fixture
@@ -129,3 +132,13 @@ def test_a_year_of_birth_may_have_a_thousands_separator(target, year):
     except MtfedError as error:
         outcome = error
     assert outcome == [1981]
+
+
+@mark_open_bug("only an unused line whose local_code looks like a date is reported")
+def test_a_mapping_line_that_matches_no_code_is_reported(tmp_path):
+    events = [(subject, NOW, code, 80) for subject in range(30) for code in ("HR", "AGE", "VENTILATOR")]
+    (directory := write_meds(tmp_path, events)).joinpath("metadata").mkdir(exist_ok=True)
+    (directory / "metadata/code_mapping.csv").write_text("local_code,code\nVENTILATER,VENT\n")
+    with accept_refusal("VENTILATER"), warnings.catch_warnings(record=True, action="always") as caught:
+        load_features(directory, [FeatureSpec(code=code) for code in ("HR", "AGE", "VENT")])
+        assert any("VENTILATER" in str(item.message) for item in caught)
