@@ -8,7 +8,6 @@ import polars as pl
 import mtfed
 from mtfed.data.rules.code_table import CodeTable
 from tests.data.samples import NOW
-from tests.support.open_bugs import mark_open_bug
 
 REQUEST_COUNT, TEXT_COUNT = 10, 10_000
 LETTERS = str.maketrans("0123456789", "abcdefghij")
@@ -19,7 +18,6 @@ def count_retained_texts():
     return sum(table["suffix"].str.contains("(?i)remark").sum() for table in tables)
 
 
-@mark_open_bug("the table of codes keeps up to a million distinct texts")
 def test_the_texts_of_earlier_requests_are_discarded(trained_exports):
     model = mtfed.load_model(trained_exports[-1])
     for start in range(0, REQUEST_COUNT * TEXT_COUNT, TEXT_COUNT):
