@@ -36,4 +36,6 @@ The worst case is a fraction just above 1 over the limit. No row is then limited
 
 **The finishing rounds as a last guard.** I multiplied a trained head by 20 or by -5, shifted it, or replaced its weights by noise, just before them. In 15 of 16 runs they ended above a constant, 13 of them within .02 of an intact head. The exception was a regression that was shifted by 8 standard deviations, which five bounded steps do not undo. No input is known to cause that. In 0.5.0 they kept the diverged heads because their units came from the norm of 0.
 
+**A test on one draw.** A budget's noise is keyed by the bits of its sums, so the first form of fix 2 gave every simulated budget other noise. `test_sites_train_as_if_their_current_data_had_been_counted[0.4]` then failed with a ratio of 1.31 against its limit of 1.25. On three seeds, 0.5.0 has 1.23, 1.28 and 1.04: the rate follows the registered counts, and a higher rate raises the measured error. The present form gives subjects with one row the same bits as before, and the test is unchanged. It still rests on one draw.
+
 **Tests.** `tests/learning/test_long_stays.py`.

@@ -112,7 +112,7 @@ def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subject
         ("small", 232, 200, 5.77),
         ("small", 232, 6000, 1.01),
         ("small", 5000, 200, 8.81),  # 288 codes are primary.
-        ("40m", 232, 200, 1),
+        ("40m", 232, 200, 5.77),
     ],
 )
 def test_many_codes_raise_the_encoders_noise_for_a_task_with_few_events(

@@ -32,6 +32,7 @@ _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
 _MAXIMUM_NORM = 4
+_NORM_BOUND = NORM_FACTOR * _MAXIMUM_NORM
 _GRADIENT_BOUND = math.hypot(1, BIAS_INPUT)
 """The norm of the gradient of one row with an error of 1."""
 
@@ -90,13 +91,15 @@ def compute_subject_terms(
             errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,
             ((curvatures * probed)[:, :, None] * probed[:, None]).flatten(1),
-            (norms.clamp(max=_MAXIMUM_NORM) - 1) / compute_row_gain(state.row_ratio),
+            NORM_FACTOR / compute_row_gain(state.row_ratio) * norms.clamp(max=_MAXIMUM_NORM),
         ],
         dim=1,
     )
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
+    # Only the deviation from the assumed norm has the subject's weight, so no clipping moves the fixed point.
+    subject_terms[:, -1] += NORM_FACTOR * (1 - torch.from_numpy(rows.subject_indexes).bincount(rows.weights))
     errors, *parts = subject_terms.tensor_split([1, 2 + inputs.shape[1], -1], dim=1)
     (gradients, curvatures, norms), excesses = _bound_subject_terms(*parts)
     omitted_errors, gradients = gradients.tensor_split([1], dim=1)
@@ -108,9 +111,7 @@ def compute_subject_terms(
     return bounded_terms, CLIPPED_FACTOR * excesses.clamp(-1, 1)
 
 
-def _bound_subject_terms(
-    gradients: Tensor, curvatures: Tensor, norm_deviations: Tensor
-) -> tuple[list[Tensor], Tensor]:
+def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[list[Tensor], Tensor]:
     """Return the bounded terms, and each gradient's relative excess over its bound.
 
     The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
@@ -118,9 +119,7 @@ def _bound_subject_terms(
     squares. The step then removes an error of any size, and not just the part that is within the bound.
     """
     ratios = (gradients.norm(dim=1, keepdim=True) / _GRADIENT_BOUND).clamp(min=1)
-    gradients = gradients / ratios
-    # Only the deviation from the assumed norm has the subject's weight, so no clipping moves the fixed point.
-    norms = NORM_FACTOR * (1 + norm_deviations.clamp(1 - _MAXIMUM_NORM, _MAXIMUM_NORM - 1))
+    gradients, norms = gradients / ratios, norms.clamp(2 * NORM_FACTOR - _NORM_BOUND, _NORM_BOUND)
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
     return [gradients, curvatures / divisors, norms], ratios - 1
