@@ -26,13 +26,16 @@
 - A request is stricter than an import in one point: it refuses day-first, month-first and two-digit years, which only a whole file can settle.
 - The tests that need a cohort, such as the range of a unit or the share of dummy dates, do not run on a request. `is_input_suspect` covers a single value.
 
-**Cost.** Stays of PhysioNet 2019 with a median of 305 events and 2 tasks, "small", on a machine whose load was twice its cores. `benchmarks.serving` with 400 requests, in alternation with 811df008:
+**Cost.** Stays of PhysioNet 2019 with a median of 305 events and 2 tasks, "small", on a machine whose load was twice its cores. `benchmarks.serving` with 400 requests in runs 1 to 3 and 1,000 in the others, in alternation with 811df008:
 
 | Run | Median in ms, before and after | 99th percentile | The server's CPU time |
 |---|---|---|---|
 | 1 | 12.1, 23.1 | 25.8, 63.3 | 10.1, 14.1 |
 | 2 | 11.2, 13.4 | 22.0, 45.7 | 10.7, 11.9 |
 | 3 | 13.8, 14.6 | 42.5, 28.9 | 12.7, 12.9 |
+| 4 | 11.2, 12.1 | 16.3, 36.1 | 10.1, 10.9 |
+| 5 | 11.5, 14.8 | 45.3, 33.9 | 10.3, 12.9 |
+| 6 | 13.5, 11.4 | 80.1, 30.2 | 11.0, 10.2 |
 
 CPU time per request in one process, median of 100, before and after: plain 10.2 and 10.6 ms; with offsets and no stated zone 10.6 and 13.9; with two text results 12.0 and 15.0; with statuses and a retraction 8.7 and 18.2; with all of these and a date 14.3 and 33.5. The cost is that of Polars' calls, not of the rows.
 
