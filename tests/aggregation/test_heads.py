@@ -183,7 +183,21 @@ def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(sign):
     assert roc_auc_score(labels, embeddings @ head[:-1]) > 0.7
 
 
-def test_lending_fades_as_the_label_count_grows():
+@pytest.mark.parametrize(
+    "large_count",
+    [
+        6000,
+        pytest.param(
+            1500,
+            marks=pytest.mark.xfail(
+                raises=AssertionError,
+                strict=True,
+                reason="a narrow prior also shrinks the lending to 60 labels",
+            ),
+        ),
+    ],
+)
+def test_lending_fades_as_the_label_count_grows(large_count):
     def measure_influence(label_count):
         rows = draw_rows(BINARY, label_count, seed=5, weights=0.7 * WEIGHTS.sum(0))
         alone, lent = (
@@ -192,7 +206,7 @@ def test_lending_fades_as_the_label_count_grows():
         return np.linalg.norm(lent - alone) / np.linalg.norm(alone)
 
     # The lower limit shows that the task still has its lender.
-    assert 0.1 < measure_influence(6000) < measure_influence(60) / 3
+    assert 0.1 < measure_influence(large_count) < measure_influence(60) / 3
 
 
 @pytest.mark.parametrize(
@@ -235,6 +249,19 @@ def iterate_noisy_heads(embeddings, labels, rows_per_subject=1, *, draw_count=8)
             )
             federation.manifest = replace_state(federation.manifest, state)
         yield fresh.head
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the noise of 180 sites has 6 times the variance of a quorum's"
+)
+def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_an_unfinished_head():
+    embeddings, _ = draw_rows(BINARY, 1800, seed=1)
+    labels = np.float64(np.arange(1800) % 120 == 0)
+    ratios = [
+        expit(embeddings @ head[:-1] + head[-1]).mean() / labels.mean()
+        for head in iterate_noisy_heads(embeddings, labels, draw_count=96)
+    ]
+    assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
 
 
 @pytest.mark.xfail(

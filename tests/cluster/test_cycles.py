@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from msgspec.structs import replace
 
 from mtfed import codec
@@ -43,6 +44,7 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     trained_tasks = {task for task, head in converged.heads.items() if head.changed_version}
     # The noise decides whether a task with a few positives has evidence.
     assert {status.tasks[task].state for task in trained_tasks} - {"no_evidence"} == {"converged"}
+    assert sum(status.tasks[task].state == "converged" for task in trained_tasks) > len(trained_tasks) / 2
     assert all(converged.heads[task].is_converged for task in trained_tasks)
     (last_trained_version,) = {converged.heads[task].changed_version for task in trained_tasks}
     assert (await cluster.admin.get_version(last_trained_version)).model_hash == converged.model_hash
@@ -65,6 +67,18 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
             "no_evidence" if converged.heads[task].lacks_evidence else "fresh"
         )
     assert (await audit_federation(cluster.admin)).violations == ()
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="each run's noise decides a rare task's evidence"
+)
+async def test_every_trained_head_has_evidence_after_the_first_cycle(start_cluster):
+    cluster = await start_cluster(site_count=4, minimum_site_count=4, last_version=1)
+    converged = await run_until_version(cluster, 2 * SNAPSHOT_INTERVAL)
+    tasks = (await cluster.admin.get_status()).tasks
+    assert {tasks[task].state for task, head in converged.heads.items() if head.changed_version} == {
+        "converged"
+    }
 
 
 async def test_validation_rounds_store_no_model_and_restarts_continue_them(start_cluster):

@@ -728,6 +728,16 @@ def test_a_repeated_export_undoes_no_correction_whatever_its_modification_time(d
     assert read_values(directory) == [(1, 4), (1, 5)]
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a newer export that was copied first equals a missed one"
+)
+def test_an_export_with_later_rows_is_newer_although_its_modification_time_is_earlier(directory):
+    append_export(directory, "1,2024-02-06 08:00,K,40,\n", 2000)
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-02-06 08:00,K,4,\n1,2024-02-07 08:00,K,5,\n", 1000)
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
 def test_a_missed_export_with_later_events_undoes_no_correction(directory):
     append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
     with contextlib.suppress(DataError):

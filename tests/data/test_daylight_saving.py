@@ -1,5 +1,6 @@
 """Dates in UTC data at a hospital that may change its clocks, compared with `zoneinfo`."""
 
+import contextlib
 import json
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -12,10 +13,11 @@ from mtfed.data.cohort import CohortReader
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.meds.directory import compute_fingerprint
-from mtfed.protocol.errors import DataError
+from mtfed.protocol.errors import DataError, DataMismatchError
 from mtfed.simulation.dataset_partition import partition_dataset
 from tests.data.samples import create_events, create_labels, write_meds
 from tests.data.test_stated_offset import (
+    END_OF_DAY,
     FEATURES,
     TASKS,
     append_rows,
@@ -119,6 +121,19 @@ def test_a_repeated_export_keeps_the_time_zone_and_all_files(summer_directory):
     assert len(fingerprints) == 1 and "time_zone" in (summer_directory / "metadata/import.json").read_text()
 
 
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="the check for rows without events ignores the zone of a label's date",
+)
+def test_a_dated_label_whose_only_result_is_of_the_previous_day_is_not_refused(summer_directory):
+    state_zone(summer_directory, -8, "America/Los_Angeles")
+    known_codes = []
+    with contextlib.suppress(DataMismatchError):
+        known_codes = list_known_codes(summer_directory)
+    assert known_codes == [[False, True]]
+
+
 def test_a_row_without_a_label_has_the_last_hour_of_a_summer_date(summer_directory):
     assert load_unlabelled_dataset(summer_directory, features=FEATURES[:2]).features[:].any(axis=2).all()
 
@@ -164,7 +179,18 @@ def test_a_result_that_was_imported_with_its_offset_stays_a_time_after_the_zone_
 
 
 @pytest.mark.parametrize(
-    ("cell", "line"), [("2024-01-05 08:00+08:00", ""), ("2024-01-05 00:00Z", 'time_codes = ["DOSE"]')]
+    ("cell", "line"),
+    [
+        ("2024-01-05 08:00+08:00", ""),
+        ("2024-01-05 00:00Z", 'time_codes = ["DOSE"]'),
+        pytest.param(
+            "2024-01-05 00:00Z",
+            "",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="without a rule, it equals a date in UTC"
+            ),
+        ),
+    ],
 )
 def test_a_daily_result_at_midnight_in_utc_is_known_at_once_by_its_offset_or_a_rule(tmp_path, cell, line):
     append_rows(directory := tmp_path / "meds", SUMMER_EVENTS[:1])
@@ -185,3 +211,49 @@ def test_without_a_stated_zone_no_label_has_a_later_result(tmp_path, name):
             for directory in directories
         )
         assert (actual <= expected).all() and actual.sum() > 0.9 * expected.sum()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an offset does not state daylight saving time")
+def test_a_summer_label_follows_a_hospital_without_daylight_saving_time(tmp_path):
+    directories = write_directories(tmp_path, "America/Phoenix", "start")
+    actual, expected = (load_task_rows(directory, "task_dated") for directory in directories)
+    assert actual == expected
+
+
+def write_earlier_import(directory, events, labels, record):
+    """Write the rows and `import.json` as releases up to 0.4.2 stored them, without a record of dates."""
+    write_meds(directory, create_events(events).with_columns(text_value=pl.lit(None, pl.String)), labels)
+    (directory / "metadata").mkdir()
+    (directory / "metadata/dataset.json").write_text('{"dataset_name": "meds", "etl_name": "mtfed"}')
+    (directory / "metadata/import.json").write_text(json.dumps(record))
+    return directory
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        pytest.param(
+            {"format_version": 1},
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="it equals the record of London's summer"
+            ),
+        ),
+    ],
+)
+def test_an_offset_of_one_hour_is_stated_by_editing_the_record_of_an_earlier_release(tmp_path, fields):
+    end_of_day = get_midnight(date(2024, 1, 5)) + END_OF_DAY
+    write_earlier_import(tmp_path, [(1, end_of_day, "DATED", 50)], {}, fields | {"utc_offset_seconds": 3600})
+    assert CohortReader(tmp_path).read_events()["time"].to_list() == [end_of_day - timedelta(hours=1)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="without its record, the date equals a label at 01:00"
+)
+def test_a_summer_date_of_an_earlier_release_lacks_its_first_hour(tmp_path):
+    """The label's date, July 6, was stored at the standard offset, and started at 07:00 UTC."""
+    events = [SUMMER_EVENTS[0], (1, get_midnight(date(2024, 7, 5)) + END_OF_DAY, "DATED", 50)]
+    labels = {"task_dated": create_labels([(1, datetime(2024, 7, 6, 8), True)])}
+    record = {"utc_offset_seconds": -8 * 3600, "time_zone": "America/Los_Angeles"}
+    write_earlier_import(tmp_path, events, labels, record)
+    assert list_known_codes(tmp_path) == [[False, True]]

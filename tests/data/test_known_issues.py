@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from mtfed.data.derivation import derive_features
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
 from mtfed.protocol.definition import FeatureSpec
@@ -61,6 +62,18 @@ def import_rows(directory, rows):
     )
     import_csv([path], directory / "meds", options=ImportOptions(is_append=True, dated_results="replace"))
     return directory / "meds"
+
+
+@mark_known_issue("under an opaque name, a diagnosis of only digits equals a measurement")
+def test_a_derived_schema_has_a_diagnosis_of_only_digits_under_any_name(tmp_path):
+    directory = import_rows(tmp_path, [f"{s},2024-06-01 06:10,X1,,4280" for s in SUBJECTS])
+    assert "X1//4280" in [spec.code for spec in derive_features(directory)]
+
+
+@mark_known_issue("a fact from the birth that selects the positives equals an outcome without a time")
+def test_a_preterm_birth_that_selects_the_positives_is_a_feature(tmp_path):
+    events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
+    assert load_first_code(tmp_path, events).any()
 
 
 def test_a_preterm_birth_that_selects_the_positives_is_a_feature_once_it_is_stated(tmp_path):

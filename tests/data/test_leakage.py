@@ -595,12 +595,26 @@ def test_dates_in_unix_time_are_no_offsets(tmp_path, isolates_subjects):
     assert set(times.dt.hour()) == {23}
 
 
+def create_midnight_admissions(admission_count, last_hour):
+    """One such subject is chance. If the export ends at 00:00, all who came in that hour have one result."""
+    events = [(s, subtract_hours(last_hour + hour), "X", None) for s in SUBJECTS[9:] for hour in range(48)]
+    return events + [(subject, subtract_hours(12), "X", None) for subject in range(admission_count)]
+
+
+@pytest.mark.parametrize(("admission_count", "last_hour"), [(1, 0), (9, 12)])
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a subject's only result at 00:00 equals a date"
+)
+def test_an_admission_at_midnight_keeps_its_first_results(tmp_path, admission_count, last_hour):
+    events = create_midnight_admissions(admission_count, last_hour)
+    assert list_known_subjects(tmp_path, events) == [*range(admission_count), *SUBJECTS[9:]]
+
+
 @pytest.mark.parametrize(("admission_count", "last_hour"), [(1, 0), (9, 12)])
 def test_an_admission_at_midnight_keeps_its_first_results_if_a_rule_states_times(
     tmp_path, admission_count, last_hour
 ):
-    events = [(s, subtract_hours(last_hour + hour), "X", None) for s in SUBJECTS[9:] for hour in range(48)]
-    events += [(subject, subtract_hours(12), "X", None) for subject in range(admission_count)]
+    events = create_midnight_admissions(admission_count, last_hour)
     assert list_known_subjects(tmp_path, events) == list(SUBJECTS[9:])
     assert list_known_subjects(state_rules(tmp_path, midnight="time"), events) == [
         *range(admission_count),
@@ -616,11 +630,21 @@ def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
     assert features[0, 0, 0] == pytest.approx(2.5, abs=1e-3)
 
 
-def test_a_rule_states_that_daily_offsets_beside_hourly_ones_are_times(tmp_path):
+def import_daily_and_hourly_offsets(directory):
     rows = [f"{s},{hours},Y" for s in range(9) for hours in range(49)]
     rows += [f"{s},{hours},X" for s in range(9) for hours in (0, 24, 48)]
-    import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="hours")
-    events = read_events(state_rules(tmp_path / "meds", time_codes=("X",)))
+    import_texts(directory, ["subject_id,time,code", *rows], time_unit="hours")
+    return directory / "meds"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="hour 24 equals a date as an offset")
+def test_a_daily_offset_is_no_date_beside_hourly_ones(tmp_path):
+    events = read_events(import_daily_and_hourly_offsets(tmp_path))
+    assert set(events.filter(code="X")["time"].dt.hour()) == {0}
+
+
+def test_a_rule_states_that_daily_offsets_beside_hourly_ones_are_times(tmp_path):
+    events = read_events(state_rules(import_daily_and_hourly_offsets(tmp_path), time_codes=("X",)))
     assert set(events.filter(code="X")["time"].dt.hour()) == {0}
 
 

@@ -138,6 +138,12 @@ def test_another_tools_number_beside_a_score_is_kept_if_the_schema_has_the_score
     assert (with_number != without_number).any()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a fraction is read as a score's numerator")
+def test_two_visual_acuities_do_not_get_the_same_number(tmp_path):
+    table = create_table((1, TIME, "X", None, "6/15", None), (2, TIME, "X", None, "6/30", None))
+    assert not append_table(tmp_path / "meds", table)["numeric_value"].drop_nulls().is_duplicated().any()
+
+
 def test_a_dated_result_is_not_added_beside_the_event_that_was_stored_without_its_text(tmp_path):
     tables = [create_table((1, DATE, "X", None, text, None)).cast({"time": pl.Date}) for text in (None, "no")]
     stored = [append_table(tmp_path / "meds", table) for table in tables]

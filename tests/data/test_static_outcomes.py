@@ -83,17 +83,28 @@ def test_a_strong_static_predictor_is_a_feature(tmp_path, values, labels):
     assert load_features(tmp_path, features)[:, 0].any(axis=1).sum() == len(values)
 
 
-@pytest.mark.parametrize("decimal_count", [0, 1])
-def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature_once_it_is_stated(
-    tmp_path, decimal_count
-):
+def write_gestational_ages(directory, decimal_count):
+    """Write ages that predict nearly all labels, and return their features."""
     generator = np.random.default_rng(0)
     weeks = generator.uniform(24, 42, 2000)
     is_long_stay = weeks + generator.logistic(0, 0.8, len(weeks)) < 33
     events = [(s, None, "WEEKS", value) for s, value in enumerate(weeks.round(decimal_count))]
     labels = create_labels([(s, NOW, bool(label)) for s, label in enumerate(is_long_stay)])
-    write_meds(tmp_path, events, {"death": labels})
-    features = [FeatureSpec(code="WEEKS", mean=33, std=5)]
+    write_meds(directory, events, {"death": labels})
+    return [FeatureSpec(code="WEEKS", mean=33, std=5)]
+
+
+@pytest.mark.parametrize("decimal_count", [0, 1])
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals an outcome with entry errors")
+def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature(tmp_path, decimal_count):
+    assert not is_refused(tmp_path, write_gestational_ages(tmp_path, decimal_count))
+
+
+@pytest.mark.parametrize("decimal_count", [0, 1])
+def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature_once_it_is_stated(
+    tmp_path, decimal_count
+):
+    features = write_gestational_ages(tmp_path, decimal_count)
     assert is_refused(tmp_path, features)
     assert not is_refused(state_rules(tmp_path, static_codes=("WEEKS",)), features)
 

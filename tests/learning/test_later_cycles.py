@@ -75,7 +75,9 @@ def run_challenger(federation, **options):
     return federation.state.cycle
 
 
-def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(tmp_path, monkeypatch):
+def iterate_pilot_skills(directory, monkeypatch, seed_count):
+    """Yield each seed's skills of a federation that grows from a pilot, and of one with all subjects."""
+
     def draw_outcome(values, generator):
         return generator.random(len(values)) < expit(-2 + values[:, 0] + 1.5 * values[:, 1] * values[:, 2])
 
@@ -85,18 +87,32 @@ def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(
         [create_rows(1500, labels, seed=seed) for seed in range(2)],
         create_rows(4000, labels, seed=1000),
     )
-    pilot_datasets, skills = [rows.select_rows(slice(100)) for rows in datasets], []
-    for seed in range(6):  # One seed's ratio has a standard deviation of 0.08.
-        control = create_federation(tmp_path, tasks, datasets, seed=seed)
+    pilot_datasets = [rows.select_rows(slice(100)) for rows in datasets]
+    for seed in range(seed_count):
+        control = create_federation(directory, tasks, datasets, seed=seed)
         finish_cycle(control)
-        federation = create_federation(tmp_path, tasks, pilot_datasets, seed=seed)
+        federation = create_federation(directory, tasks, pilot_datasets, seed=seed)
         finish_cycle(federation)
         for index, rows in enumerate(datasets):
             federation.set_dataset(f"site-{index:02}", split_subjects(rows))
         assert run_challenger(federation).reason is CycleReason.GROWTH
-        skills.append([compute_skill(item, "death", holdout) for item in (federation, control)])
-    skill, control_skill = np.mean(skills, axis=0)
+        yield [compute_skill(item, "death", holdout) for item in (federation, control)]
+
+
+def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects(tmp_path, monkeypatch):
+    """One seed's ratio has a standard deviation of 0.08."""
+    skill, control_skill = np.mean(list(iterate_pilot_skills(tmp_path, monkeypatch, 6)), axis=0)
     assert skill > 0.9 * control_skill
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a growth cycle reaches less than a first cycle"
+)
+def test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all_subjects_in_any_run(
+    tmp_path, monkeypatch
+):
+    for skill, control_skill in iterate_pilot_skills(tmp_path, monkeypatch, 16):
+        assert skill > 0.9 * control_skill
 
 
 def test_an_outcome_beside_precise_regressions_keeps_its_skill_with_200_codes(tmp_path, monkeypatch):

@@ -24,6 +24,7 @@ from tests.learning.linear_sites import (
     define_value,
     finish_cycle,
     predict_means,
+    split_subjects,
 )
 from tests.model.training_setup import (
     create_dataset,
@@ -213,12 +214,36 @@ def test_strong_outcomes_are_calibrated_when_a_large_privacy_budget_ends(tmp_pat
     assert ratios == pytest.approx([1, 1], abs=0.04)
 
 
-def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_path):
+@pytest.mark.parametrize(
+    ("has_exact_site", "is_finished"),
+    [
+        (False, True),
+        (True, True),
+        pytest.param(
+            True,
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError,
+                strict=True,
+                reason="before the finishing rounds, noisy sums count less",
+            ),
+        ),
+    ],
+)
+def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(
+    tmp_path, has_exact_site, is_finished
+):
     datasets = [create_rows(8000, {"a": define_outcome(-3, 0)}, seed=0)]
     datasets += [create_rows(500, {"a": define_outcome(-1.5, 0)}, seed=seed) for seed in range(1, 7)]
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=3))
     federation = create_federation(tmp_path, {"a": BINARY}, datasets, policy)
-    finish_cycle(federation)
+    if has_exact_site:
+        federation.set_dataset("site-00", split_subjects(datasets[0]), Policy())
+    if is_finished:
+        finish_cycle(federation)
+    else:
+        for _ in range(10):
+            federation.run_round()
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
@@ -285,6 +310,13 @@ def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_priva
     ratios = compute_small_site_ratios()
     assert ratios[0] == pytest.approx(1, abs=0.2)
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a budget's noise moves the mean risk")
+def test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget(
+    compute_small_site_ratios,
+):
+    assert compute_small_site_ratios() == pytest.approx([1] * 6, abs=0.06)
 
 
 def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):

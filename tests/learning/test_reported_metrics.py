@@ -179,11 +179,23 @@ def test_a_replaced_code_leaves_no_alert_once_its_successor_is_learned(tmp_path)
     assert not list_task_alerts(federation.manifest)
 
 
-def test_the_version_before_a_migration_has_metrics(tmp_path):
+@pytest.mark.parametrize(
+    "is_converged",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="no round scores that version"
+            ),
+        ),
+    ],
+)
+def test_the_version_before_a_migration_has_metrics(tmp_path, is_converged):
     federation = create_federation(tmp_path, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
-    finish_cycle(federation)
+    (finish_cycle if is_converged else InProcessFederation.run_round)(federation)
     parent, (manifest, _) = federation.manifest, create_migrated_version(federation, tmp_path)
     validation = extract_validation(encode(manifest))
-    assert validation.version == parent.version
-    assert validation.tasks == {"value": parent.heads["value"].parent_validation}
+    assert (validation.version, list(validation.tasks)) == (parent.version, ["value"])
+    assert not is_converged or validation.tasks["value"] == parent.heads["value"].parent_validation

@@ -235,16 +235,27 @@ def test_the_noise_in_the_embedding_norm_does_not_replace_a_head_by_its_training
         assert max(norms[2:]) < 2.5 * min(norms[2:])
 
 
-def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_sample(tmp_path):
+def score_weak_task(directory, seed):
+    """Return the skill after a cycle on 400 subjects, and that of their own mean."""
     labels = {"days": draw_weak_value}
+    datasets = [create_rows(200, labels, seed=2 * seed + index) for index in range(2)]
+    federation = create_federation(directory, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    holdout = create_rows(3000, labels, seed=1000)
+    offset = np.mean([rows.labels["days"] for rows in datasets]) - holdout.labels["days"].mean()
+    return compute_skill(federation, "days", holdout), -(offset**2) / holdout.labels["days"].var()
+
+
+def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_sample(tmp_path):
     for seed in range(6):
-        datasets = [create_rows(200, labels, seed=2 * seed + index) for index in range(2)]
-        federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
-        finish_cycle(federation)
-        holdout = create_rows(3000, labels, seed=1000)
-        # The first sample's own mean is 2.3 standard errors off, and has a skill of -0.013.
-        offset = np.mean([rows.labels["days"] for rows in datasets]) - holdout.labels["days"].mean()
-        assert compute_skill(federation, "days", holdout) > -0.01 - offset**2 / holdout.labels["days"].var()
+        skill, constant_skill = score_weak_task(tmp_path, seed)
+        assert skill > constant_skill - 0.01
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean of 400 subjects has a sampling error")
+def test_a_weak_task_with_400_subjects_ends_no_worse_than_the_true_mean_in_any_sample(tmp_path):
+    for seed in (50, *range(6)):  # Of 100 samples, the mean of sample 50 has the largest error.
+        assert score_weak_task(tmp_path, seed)[0] > -0.01
 
 
 def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regression(tmp_path, monkeypatch):
@@ -305,7 +316,7 @@ def score_rare_nonlinear_tasks(directory, first_seed=0):
 
 
 def test_a_rare_task_can_get_its_evidence_from_a_u_shaped_risk(tmp_path):
-    assert max(score_rare_nonlinear_tasks(tmp_path)) > 0.65
+    assert min(score_rare_nonlinear_tasks(tmp_path)) > 0.65
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="1 in 60 such heads lacks evidence")

@@ -90,6 +90,17 @@ def test_garbage_with_a_valid_checksum_stops_two_rounds(part, federation):
     assert outcomes == [(False, set()), (False, {FAULTY_ID}), (True, set()), (True, set())]
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a suspension also removes a site's correct terms"
+)
+def test_the_heads_keep_the_data_of_a_site_whose_fault_is_only_in_the_encoder(tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    context = functools.partial(corrupt_residues, "garbage", "encoder", has_valid_checksum=True)
+    for _ in range(3):
+        run_faulty_round(federation, FAULTY_ID, context=context)
+    assert FAULTY_ID in federation.manifest.heads["common"].site_weights
+
+
 def test_one_corrupt_residue_with_a_valid_checksum_is_never_committed(federation):
     context = functools.partial(
         corrupt_residues, "one_value", "encoder", has_valid_checksum=True, checks_bound=True
@@ -264,7 +275,19 @@ def multiply_head_rate(factor):
     )
 
 
-def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path):
+@pytest.mark.parametrize(
+    "factor",
+    [
+        FACTOR,
+        pytest.param(
+            30,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="the delta is within the steps' bound"
+            ),
+        ),
+    ],
+)
+def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path, factor):
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     federation.run_round()
-    assert run_faulty_round(federation, FAULTY_ID, context=multiply_head_rate(FACTOR))[1] == {FAULTY_ID}
+    assert run_faulty_round(federation, FAULTY_ID, context=multiply_head_rate(factor))[1] == {FAULTY_ID}

@@ -4,12 +4,14 @@ import functools
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 
 from mtfed.codec import create_initial_model
+from mtfed.codec.subspace import AxisHash
 from mtfed.model.encoders.architectures import WideEncoder
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.factories import BUILTIN_FACTORIES
@@ -31,6 +33,18 @@ def embed_without_chunks(module, features):
     gates, values = products.view(len(hidden), -1, 2, 1024).unbind(2)
     units = (torch.tanh(gates + torch.linspace(-1, 1, 1024)) * values).flatten(1)
     return hidden.view(len(hidden), 2, -1).mean(1) + units @ module.gated_projection
+
+
+def measure_training_error(encoder, precision, shapes):
+    values = create_initial_model(encoder.layout, 1).encoder
+    initial_values, subspace = values.copy(), Subspace(seed=b"seed", shapes=shapes)
+    encoder.module.quantizer = Quantizer() if precision == "int8" else None
+    actual = train_encoder(encoder, values, subspace)
+    encoder.module.adapted_names, encoder.module.quantizer = (), None
+    encoder.module.forward = functools.partial(embed_without_chunks, encoder.module)
+    expected = train_encoder(encoder, values, subspace)
+    assert np.array_equal(values, initial_values)
+    return max(map(measure_error, actual, expected))
 
 
 @pytest.fixture(params=TOLERANCES)
@@ -68,15 +82,16 @@ def _thread_count(request):
     ],
 )
 def test_adapters_train_as_the_full_matrices_do(encoder, precision, shapes):
-    values = create_initial_model(encoder.layout, 1).encoder
-    initial_values, subspace = values.copy(), Subspace(seed=b"seed", shapes=shapes)
-    encoder.module.quantizer = Quantizer() if precision == "int8" else None
-    actual = train_encoder(encoder, values, subspace)
-    encoder.module.adapted_names, encoder.module.quantizer = (), None
-    encoder.module.forward = functools.partial(embed_without_chunks, encoder.module)
-    expected = train_encoder(encoder, values, subspace)
-    assert max(map(measure_error, actual, expected)) < TOLERANCES[precision]
-    assert np.array_equal(values, initial_values)
+    assert measure_training_error(encoder, precision, shapes) < TOLERANCES[precision]
+
+
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="8-bit products round each factor")
+def test_the_kernel_trains_within_1_percent_of_the_full_matrices(encoder, precision):
+    assert (
+        measure_training_error(encoder, precision, {"gated_expansion": (7, 50), "gated_projection": (1, 9)})
+        < 0.01
+    )
 
 
 @pytest.mark.usefixtures("_thread_count")
@@ -151,6 +166,35 @@ def test_kernel_is_exact_for_weights_and_inputs_of_8_bits(precision):
         for quantizer in (Quantizer(), None)
     )
     assert measure_error(actual, expected) < 5e-4  # The reciprocal in tanh has 12 bits.
+
+
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+@pytest.mark.parametrize("zero_index", [0, 1], ids=["values", "gates"])
+def test_kernels_gradients_are_exact_for_weights_and_inputs_of_8_bits(precision, zero_index):
+    """Only one unit of a chunk has a projection, and either its gate or its value has weights."""
+    generator = torch.manual_seed(0)
+    hidden, gradient = (
+        torch.randint(-INPUT_LIMIT, INPUT_LIMIT + 1, (70, size), generator=generator).float()
+        for size in (128, 64)
+    )
+    expansion = torch.randint(-127, 128, (3, 2, 1024, 128), generator=generator).float()
+    projection, rows = torch.zeros(GATE_COUNT, 64), [5, 1024 + 700, GATE_COUNT - 1]
+    projection[rows] = torch.randint(-127, 128, (3, 64), generator=generator).float()
+    hidden[:, 0], gradient[:, 0], expansion[..., 0], projection[rows, 0] = INPUT_LIMIT, INPUT_LIMIT, 127, 127
+    expansion[:, zero_index] = 0
+    expansion /= 2**18  # The gates must not saturate.
+    adapters = tuple(
+        SimpleNamespace(row_hash=AxisHash(torch.randn(size, generator=generator).sign(), 11))
+        for size in (2 * GATE_COUNT, GATE_COUNT)
+    )
+    changes = torch.randn(70, 11, generator=generator) / 4
+    actual, expected = (
+        GatedBlock(
+            expansion.view(-1, 128), projection, torch.full((1024,), 0.25), adapters, quantizer
+        ).run_pass(hidden, changes, gradient, torch.zeros(70, 11))
+        for quantizer in (Quantizer(), None)
+    )
+    assert max(map(measure_error, actual, expected)) < 5e-4  # The reciprocal in tanh has 12 bits.
 
 
 @pytest.mark.skipif(INPUT_LIMIT < 127, reason="the other tests have run the AVX2 kernel")

@@ -97,6 +97,15 @@ def test_counts_near_the_minimum_are_seldom_repeated_and_an_admitted_task_stays(
     assert max(totals) <= 3 and sum(totals) <= 120
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the growth is below the detector's margin")
+def test_a_task_that_grows_to_40_subjects_above_the_minimum_is_usually_counted_again():
+    counted_days = [
+        list_counted_days(PrivacyBudget(epsilon=3), [{"task": 1}, {"task": 51}], seed=seed)
+        for seed in range(100)
+    ]
+    assert counted_days.count([0, 1]) > 50
+
+
 def test_a_year_of_daily_appends_is_counted_at_most_at_each_doubling():
     days = list_counted_days(PrivacyBudget(epsilon=3), [{"task": 1000 + 10 * day} for day in range(365)])
     assert len(days) in (2, 3) and 100 <= days[1] <= 150

@@ -3,12 +3,14 @@
 import asyncio
 import functools
 import shutil
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from mtfed.coordinator.cluster import registry
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import ReplicaConfiguration
@@ -53,8 +55,11 @@ async def get_spent_cost(site):
         return (await client.get_federation()).budget_spending.spent_cost
 
 
-async def run_round_with_copy(start_federation, policy):
-    """Neither process uploads before both have trained round 2."""
+async def run_round_with_copy(start_federation, policy, *, holds_pieces=False):
+    """Neither process uploads before both have trained round 2.
+
+    With `holds_pieces`, no receipt is issued before the other process has sent a piece or dropped its update.
+    """
     federation = await start_federation()
     site = await federation.enroll_site(policy=policy)
     await run_until_version(federation, site, 1)
@@ -68,6 +73,8 @@ async def run_round_with_copy(start_federation, policy):
         if exchange.path == site_api.UPLOAD.path:
             digests.add(decode(exchange.body, site_api.UploadRequest).digest)
             await wait_until(lambda: len(digests) >= 2)
+        if holds_pieces and decode_piece(exchange):
+            await wait_until(lambda: count_sent_updates(federation) >= 2 or list_finished_states())
         return await forward()
 
     federation.proxy.exchanges.clear()
@@ -175,6 +182,15 @@ async def test_a_copy_pays_for_a_refused_round_only_once_the_other_has_stopped(s
     )
     await federation.apply_settings(encoder_quorum=1, round_seconds=3)
     await federation.wait_for_version(1)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the coordinator sees both copies")
+async def test_two_copies_keep_the_budget_if_the_coordinator_stores_no_claim(start_federation, monkeypatch):
+    monkeypatch.setattr(registry, "record_spending", AsyncMock())
+    federation, _ = await run_round_with_copy(
+        start_federation, Policy(privacy_budget=BUDGET), holds_pieces=True
+    )
+    assert 1 + count_sent_updates(federation) <= BUDGET.round_count
 
 
 async def test_the_counts_of_two_running_copies_are_both_charged(start_federation):

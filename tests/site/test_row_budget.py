@@ -81,6 +81,20 @@ def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp
         assert next(means) == pytest.approx(next(means), rel=0.4)
 
 
+def correlate_single_deltas(first_rounds, second_rounds):
+    return [
+        np.corrcoef(first.coefficients, second.coefficients)[0, 1]
+        for (first, _), (second, _) in zip(first_rounds, second_rounds, strict=True)
+    ]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a sample of fewer subjects has a larger error")
+def test_each_delta_of_a_slow_large_site_has_the_direction_of_a_fast_ones(tmp_path):
+    options = {"pace": "continuous", "subject_count": 3000, "round_count": 7}
+    fast, slow = (run_rounds(tmp_path, upload_seconds=seconds, **options) for seconds in (None, 600))
+    assert min(correlate_single_deltas(fast, slow)) > 0.4
+
+
 def test_under_the_default_noise_a_slow_sites_mean_delta_has_the_direction_of_a_fast_ones(tmp_path):
     options = {"pace": "continuous", "subject_count": 3000, "round_count": 7, "training": TrainingSettings()}
     fast, slow = (run_rounds(tmp_path, upload_seconds=seconds, **options)[1:] for seconds in (None, 600))
@@ -115,6 +129,15 @@ def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
     assert np.corrcoef(mean, full_mean)[0, 1] > 0.85  # That of single deltas varies from 0.2 to 0.6.
     for task, terms in result.tasks.items():
         assert np.array_equal(terms["head"]["gradient"], full.tasks[task]["head"]["gradient"])
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a sample of fewer subjects has a larger error")
+def test_each_delta_of_smaller_batches_has_the_direction_of_a_full_one(tmp_path, monkeypatch):
+    def train_rounds(limits):
+        monkeypatch.setattr(RowBudget, "select_limits", lambda *_, **__: limits)
+        return run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4, round_count=7)
+
+    assert min(correlate_single_deltas(*map(train_rounds, [RowLimits(), RowLimits(batch_size=96)]))) > 0.5
 
 
 def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither():

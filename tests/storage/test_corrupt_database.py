@@ -122,8 +122,20 @@ async def test_a_copy_does_not_decide_between_two_databases(cluster):
     assert [await read_value(replica) for replica in cluster.replicas] == [VALUE] * 3
 
 
-async def test_one_wrong_database_beside_a_lagging_member_needs_no_operator(cluster):
-    _, intact, absent = await start_dispute(cluster, purges_log=False)
+@pytest.mark.parametrize(
+    "purges_log",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="without the log, no third database decides"
+            ),
+        ),
+    ],
+)
+async def test_one_wrong_database_beside_a_lagging_member_needs_no_operator(cluster, purges_log):
+    _, intact, absent = await start_dispute(cluster, purges_log=purges_log)
     assert absent.is_ready
     await start_and_verify(cluster, intact)
 
