@@ -20,7 +20,7 @@ answer into its input as a rule. **The fix** changes only tests. Each is back wi
 | A federation that grows from a pilot | The original seed reaches .84 of the control, limit .9. Five others reach .90 to .99 | Each of 16 seeds must pass, so that no lucky draw passes the test |
 | A single delta of a slow site, and of smaller batches | Correlations of .26 to .46 and .30 to .54, limits .4 and .5 | Each of six rounds must pass, for the same reason. Both passed in 0.4.3 |
 | The 8-bit kernel | .0135, limit .01 | That limit was the bfloat16 kernel's. A new test requires exact gradients for 8-bit values, and **passes** with and without VNNI |
-| Every head has evidence after a cluster's first cycle | The rarest of 8 tasks had none in 10 of 10 runs | The mark is not strict, because each run has other noise. The passing test now requires evidence of most heads, instead of one |
+| Every head has evidence after a cluster's first cycle | The rarest of 8 tasks had none in 9 of 9 runs | The mark is not strict, because each run has other noise. The passing test now requires evidence of most heads, instead of one |
 
 ## Gone with its mechanism
 
