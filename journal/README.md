@@ -375,6 +375,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A restore dropped valid site keys](restore-valid-keys.md)
 - [A leftover `ca.key.new` locked everybody out](retired-pending-secret.md)
 - [`admin retrain` after a change of labels erased the other tasks](retrain-erased-healthy-heads.md)
+- [Bugs left the list because their tests were weakened or deleted](restored-tests.md)
 - [A slow site started endless cycles, and a crashed one too few](return-attempts.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
