@@ -125,7 +125,9 @@ async def test_p5_only_deltas_and_task_metadata_leave_a_site(tmp_path):
     site_directory = tmp_path / "run" / "sites" / failing_trainer.SITE_ID
     markers = decode((site_directory / "markers.msgpack").read_bytes(), list[bytes])
     assert len(markers) == 8
-    assert any(marker in (site_directory / "process.log").read_bytes() for marker in markers)
+    (activity_path,) = site_directory.rglob("activity.msgpack")  # Only `mtfed site status` shows the cause.
+    assert any(marker in activity_path.read_bytes() for marker in markers)
+    assert not any(marker in (site_directory / "process.log").read_bytes() for marker in markers)
     paths = {response.request.path for response in list_responses(tmp_path)}
     assert {"/v1/site/enroll", "/v1/site/tasks", "/v1/site/upload", "/v1/site/decline"} <= paths
     assert json.loads((tmp_path / "report.json").read_text())["violations"] == []

@@ -14,7 +14,6 @@ from mtfed.model.losses import TaskLoss, create_task_loss
 from mtfed.protocol.outputs import list_output_names
 from mtfed.tasks import TaskType, create_task_type
 from mtfed.tasks.metrics import Values
-from mtfed.tasks.multiclass import MulticlassTask
 
 RECALIBRATION_SUBJECT_COUNT = 5
 """In each class. The standard error of a logit offset is about one over the count's square root."""
@@ -59,7 +58,7 @@ def shift_heads(
                 offsets[index] = fit_offset(create_task_loss(output_type.settings), outputs, labels)
                 mean_prediction = float(output_type.convert_outputs(outputs).mean())
                 means[index] = len(labels), float(labels.mean(dtype=np.float64)), mean_prediction
-        if offsets and isinstance(task_type, MulticlassTask):  # All of its outputs have the same rows.
+        if offsets and task_type.settings.type == "multiclass":  # All of its outputs have the same rows.
             frequencies = {index: mean_label for index, (_, mean_label, _) in means.items()}
             offsets = _match_frequencies(task_type, all_outputs[rows], offsets, frequencies)
         for index, (row_count, mean_label, mean_prediction) in means.items():
