@@ -85,10 +85,25 @@ def test_each_row_is_in_the_group_of_its_result(trained_exports, tmp_path, argum
     assert "unknown" not in groups and len(groups) > 1
 
 
-def test_a_recalibrated_multiclass_head_predicts_each_class_frequency(mixed_export, tmp_path):
-    directory = write_mixed_cohort(tmp_path / "meds", create_patients(300, seed=1), long_days=3.5)
+def predict_recalibrated(export, tmp_path, task, **cohort_options):
+    directory = write_mixed_cohort(tmp_path / "meds", create_patients(300, seed=1), **cohort_options)
     with warnings.catch_warnings(action="ignore"):
-        mtfed.load_model(mixed_export).recalibrate(directory, tmp_path / "model", tasks=["class"])
-        rows = mtfed.load_model(tmp_path / "model").predict(directory, tasks=["class"])
+        mtfed.load_model(export).recalibrate(directory, tmp_path / "model", tasks=[task])
+        return mtfed.load_model(tmp_path / "model").predict(directory, tasks=[task])
+
+
+def test_a_recalibrated_multiclass_head_predicts_each_class_frequency(mixed_export, tmp_path):
+    rows = predict_recalibrated(mixed_export, tmp_path, "class", long_days=3.5)
     means = rows.group_by("task").agg(pl.mean("prediction", "label"))
     assert means["prediction"].to_list() == pytest.approx(means["label"].to_list(), rel=0.005)
+
+
+def test_a_recalibrated_ordinal_head_predicts_each_class_frequency(mixed_export, tmp_path):
+    rows = predict_recalibrated(mixed_export, tmp_path, "grade")
+    means = rows.group_by("task").agg(pl.mean("prediction", "label"))
+    assert means["prediction"].to_list() == pytest.approx(means["label"].to_list(), abs=0.01)
+
+
+def test_a_class_without_subjects_does_not_saturate_the_others(mixed_export, tmp_path):
+    rows = predict_recalibrated(mixed_export, tmp_path, "class", long_days=1000)
+    assert rows.filter(task="class.short")["prediction"].max() > 0.6

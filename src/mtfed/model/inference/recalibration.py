@@ -77,12 +77,16 @@ def shift_heads(
 def _match_frequencies(
     task_type: TaskType, outputs: Values, offsets: Mapping[int, float], frequencies: Mapping[int, float]
 ) -> dict[int, float]:
-    """Return the `offsets` at which the classes' probabilities, divided by their sum, have `frequencies`."""
+    """Return the `offsets` at which the classes' mean probabilities are proportional to `frequencies`.
+
+    They share the probability that the classes without an offset leave, so a solution always exists.
+    """
     indexes, values = list(offsets), np.zeros(task_type.output_count)
     values[indexes] = list(offsets.values())
+    targets = np.array([frequencies[index] for index in indexes])
     for _ in range(_PROPORTIONAL_FIT_COUNT):
         means = task_type.convert_outputs(outputs + values).mean(0)[indexes]
-        steps = np.log([frequencies[index] for index in indexes] / means)
+        steps = np.log(targets / targets.sum() / (means / means.sum()))
         values[indexes] += steps
         if np.abs(steps).max() < _PROPORTIONAL_FIT_TOLERANCE:
             break
