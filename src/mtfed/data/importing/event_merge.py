@@ -61,7 +61,7 @@ class EventMerger:
             is_repeated=_is_paired(pairs.filter("is_repeat"), "index_new"),
             is_equal=_is_paired(pairs, "index_new"),
             is_consistent=_is_paired(pairs.filter("is_consistent"), "index_new"),
-            is_known=self._history.is_migrated(),
+            is_known=self._history.is_completion(),
         )
         links = self._separate_second_results(old, new, links.filter(pl.col("level") > _REPEAT))
         skipped, earlier = self._select_skipped_rows(old, new, links)

@@ -7,6 +7,7 @@ from typing import Literal, NoReturn
 
 import polars as pl
 
+from mtfed.data.importing.history import has_unrecorded_options
 from mtfed.data.rules.calendar import is_offset_range, is_placeholder_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER, BatchRecord
 from mtfed.data.store.facts import OFFSET, TIME_TYPE, select_period_end
@@ -88,12 +89,14 @@ class ExportOrder:
     def get_rank(self, batch: BatchRecord, source_index: int) -> Rank:
         """A known file has the position of its first import.
 
-        A table of events directly precedes that import, in which another file may have corrected it.
+        A table of events directly precedes that import, in which another file may have corrected it. One
+        that only completes the rows of that import follows it.
         """
         source = batch.sources[source_index]
         if (number := source.first_batch or batch.number) != self._batch.number:
             position = self._positions.get(number, self._positions.get(batch.number, -1))
             is_before = number != batch.number and source.has_events and batch.source_format == "table"
+            is_before = is_before and not has_unrecorded_options(source, self._ordered)
             return position - 0.25 * is_before, batch.number
         return self._positions.get(self.next_batch or 0, len(self._ordered)) - 0.5, batch.number
 

@@ -50,6 +50,16 @@ def mark_known_sources(
     return marked
 
 
+def has_unrecorded_options(source: SourceRecord, batches: Sequence[BatchRecord]) -> bool:
+    """Whether the first import of `source` has no `options_digest`, and so may have ignored its columns."""
+    return source.first_batch == MIGRATED_BATCH_NUMBER or any(
+        item.digest == source.digest and item.options_digest is None
+        for batch in batches
+        if batch.number == source.first_batch
+        for item in batch.sources
+    )
+
+
 class ImportHistory:
     """Its methods take rows of `batch` that have `source_index` and `source_line`.
 
@@ -65,6 +75,12 @@ class ImportHistory:
         """Select the rows of a file that a release without batches has imported. They correct nothing."""
         sources = enumerate(self.batch.sources)
         indexes = [index for index, source in sources if source.first_batch == MIGRATED_BATCH_NUMBER]
+        return pl.col("source_index").is_in(indexes)
+
+    def is_completion(self) -> pl.Expr:
+        """Select the rows of files with `has_unrecorded_options`. They only complete stored rows."""
+        sources = enumerate(self.batch.sources)
+        indexes = [index for index, source in sources if has_unrecorded_options(source, self.batches)]
         return pl.col("source_index").is_in(indexes)
 
     def has_same_columns(self, pairs: pl.DataFrame) -> pl.Series:
