@@ -1,4 +1,4 @@
-"""Marks for the tests that show the bugs of docs/known-issues.md."""
+"""Marks for the tests that show the bugs under "Known issues" in README.md."""
 
 import pytest
 
