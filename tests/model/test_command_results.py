@@ -37,7 +37,6 @@ def test_a_site_leaves_out_durations_that_are_stated_in_hours(mixed_export, tmp_
     assert is_converted or "discharge" in find_misscaled_tasks(dataset, tasks)
 
 
-@mark_known_issue("datetime.fromisoformat takes the hour's first digit for the separator")
 async def test_a_time_without_separators_is_read_correctly_or_refused(trained_exports, tmp_path):
     def create_request(time):
         event = {"time": time, "code": LACTATE, "numeric_value": 4}
