@@ -178,11 +178,15 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Refused rounds spent a privacy budget](budget-of-refused-rounds.md)
 - [Two running copies of a site released twice and were charged once](budget-of-two-copies.md)
 - [A spent privacy budget started again](budget-restart.md)
+- [Sites with a budget hardly counted in a head's mean](budget-sites-in-the-bias.md)
+- [With budgets at all sites, no masked cycle converged](budget-warm-up-counted-as-withheld.md)
+- [A small site with a budget missed every round of a large custom encoder](budget-with-a-large-custom-encoder.md)
 - [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
 - [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
 - [A cancelled migration stayed on disk](cancelled-migration-stayed.md)
 - [A majority never became ready, because it waited for an expired blob](catch-up-waited-for-an-expired-blob.md)
 - [A non-reactive pupil stopped a site](category-taken-for-a-negative.md)
+- [Censoring within an interval biased the risks](censored-intervals.md)
 - [`admin apply` ignored other `initial_weights`](changed-initial-weights-ignored.md)
 - [An independent reading of the changed tests](changed-tests-review.md)
 - [The checker reported the release of an outdated head](checker-blamed-an-outdated-head.md)
@@ -197,9 +201,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
 - [Corrected data started no cycle (partly open)](corrected-data-started-no-cycle.md)
+- [A corrected OMOP or FHIR record kept its old events](corrected-records.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [A correction deleted the result in another unit](correction-deleted-another-unit.md)
+- [A second result replaced the first, and a retraction removed other results](correction-or-second-result.md)
 - [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
 - [A corrupt record of an invitation spoiled the next invitation](corrupt-invitation-record.md)
 - [A spent budget registered another count than an unspent one](count-of-a-spent-budget.md)
@@ -208,6 +214,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
 - [A crashed site was taken for a slow one](crash-taken-for-a-slow-site.md)
 - [The limit of weak tasks could not tell signal from memorization](cross-validated-evidence.md)
+- [A cycle ran without the sites that were still downloading](cycle-without-a-downloading-site.md)
 - [A daily code at 00:00 UTC leaked its task's labels](daily-label-code-in-utc.md)
 - [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
 - [A dated correction missed a local midnight in a UTC column](dated-correction-in-a-utc-column.md)
@@ -233,10 +240,14 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A divided audit skipped the refused rounds between its ranges](divided-audit.md)
 - [The backup from before an upgrade could not be restored with 0.3.1](downgrade-needs-the-admin-directory.md)
 - [The steps of a downgrade revived a replaced key](downgrade-revived-a-key.md)
+- [Drift in new patients started no cycle](drift-check.md)
 - [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
 - [`apply --dry-run` accepted a removed task with another type](dry-run-accepted-a-changed-task.md)
+- [Durations in hours were read as days](durations-in-another-unit.md)
+- [An export of 0.4.3 changed its scores without a word](earlier-export-after-an-import.md)
 - [Release 0.4.2 could not read an earlier release's migration](earlier-migrations-unreadable.md)
 - [An earlier release could rotate a cluster's credentials](earlier-release-rotated-credentials.md)
+- [An early promotion served a head of one round](early-promotion-without-a-comparison.md)
 - [An offset of one hour was ignored beside `format_version`](edited-offset-of-one-hour.md)
 - [A replica stayed ready after its blob directory was emptied](emptied-blob-directory.md)
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
@@ -244,6 +255,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The encoder was withheld beside a large site, and the cycle converged](encoder-withheld-beside-a-large-site.md)
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
+- [One evaluation stopped all training](evaluation-stopped-training.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
@@ -254,8 +266,6 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Changing absences hid a falling score](fall-hidden-by-absences.md)
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [Correct sites were told that their labels are wrong](false-label-alarms.md)
-- [Referral hospitals and specialty sites withheld correct labels](referral-sites-withheld.md)
-- [A withholding blocked the evidence that would end it](withholding-without-end.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
@@ -272,6 +282,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The surviving copy of a site dropped every update](halt-after-a-lost-claim.md)
 - [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
 - [A connection could stay with a replica's stopped server](handshake-across-a-restart.md)
+- [What a head was fitted to](head-fits.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
@@ -299,7 +310,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
+- [A few long stays made a head diverge](long-stays.md)
 - [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
+- [Three commands damaged or lost files](lost-files-beside-other-tools.md)
 - [The rounds halt if etcd's leader loses only large packets](lost-large-packets.md)
 - [A command that had taken effect reported only a wrong token](lost-response-before-a-rotation.md)
 - [A task's mean prediction ended too low](low-mean-risk.md)
@@ -307,14 +320,18 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Masks that turned off silently](masks-turned-off.md)
 - [A member with a corrupt database committed transactions alone](member-committed-alone.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
+- [A migration changed predictions that it called preserved](migration-changed-predictions.md)
 - [A migration lowered a rare task's skill](migration-dropped-head-states.md)
 - [A migration that ruined a task raised no alert](migration-hid-a-fall.md)
 - [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
+- [An outage halved the predicted risk for good](miscalibrated-after-an-outage.md)
 - [Cells that the import misread](misread-cells.md)
 - [A missed export undid the next one's corrections](missed-export-undid-corrections.md)
 - [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
+- [The monitor checked a version that was not served](monitor-checked-unapproved-version.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
+- [Recalibration missed a class's frequency](multiclass-recalibration.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
 - [Under a budget, pH with the default scaling was worse than a constant](narrow-label-under-a-budget.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
@@ -328,8 +345,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An older export undid the correction of 250.1 to 250.10](older-export-undid-a-trailing-zero.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
+- [`serve` read a patient otherwise than `import` and `predict`](one-reader-of-patients.md)
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
+- [The order of imports decided which version survived](order-of-imports.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
 - [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
@@ -340,6 +359,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A failed `exclude-absent` can exclude some of over 120 sites](partial-exclusion.md)
 - [A partition by ward was taken for the unit](partition-by-ward.md)
 - [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
+- [Patient data in logs and in other callers' answers](patient-data-in-logs.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
 - [A birth on 1900-01-01 was the highest age](placeholder-birth.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
@@ -349,6 +369,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Every user could read an adapted export](private-exports.md)
 - [What the fixes of 0.4.3 cost in the standard experiments](quality-of-0.4.3.md)
 - [The quality of 0.5.0 on one commit, against 0.4.3, and 8 bits against float32](quality-of-0.5.0.md)
+- [A quorum of 1 unmasked a site](quorum-of-one-unmasked-a-site.md)
 - [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
 - [A rare measurement silently became a code without values](rare-measurement-without-a-scaling.md)
@@ -358,6 +379,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`recover` ignored the log beside a corrupt database](recover-ignored-an-intact-log.md)
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
 - [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
+- [Referral hospitals and specialty sites withheld correct labels](referral-sites-withheld.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
@@ -365,7 +387,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
 - [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
+- [Each challenger sent the initial weights again](repeated-initial-weights.md)
 - [Appending another tool's rows again was refused, or changed them](repeated-rows-of-another-tool.md)
+- [Repeated sums lost their noise](repeated-sums.md)
 - [Replacing a majority locked out an intact replica](replaced-majority.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
@@ -373,9 +397,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A restore undid a revocation](restore-revocations.md)
 - [A used invitation worked again after a restore](restore-used-invitation.md)
 - [A restore dropped valid site keys](restore-valid-keys.md)
+- [Bugs left the list because their tests were weakened or deleted](restored-tests.md)
 - [A leftover `ca.key.new` locked everybody out](retired-pending-secret.md)
 - [`admin retrain` after a change of labels erased the other tasks](retrain-erased-healthy-heads.md)
-- [Bugs left the list because their tests were weakened or deleted](restored-tests.md)
 - [A slow site started endless cycles, and a crashed one too few](return-attempts.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
@@ -393,6 +417,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
+- [A restore changed what a tag names, unnoticed](served-after-restore.md)
+- [A copy over the served export mixed two versions](served-copied-export.md)
+- [The server kept rules that the site no longer had](served-former-rules.md)
+- [One record of what is served](served-model.md)
+- [Heads were adapted to labels that the version does not predict](served-other-labels.md)
+- [A unit migration changed the approved version's answers](served-unit-migration.md)
+- [The server retained every result text](server-retained-texts.md)
 - [Several weak tasks ended further below a constant than one](several-weak-tasks.md)
 - [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
 - [The coordinator saw single sites under masks](single-sites-under-masks.md)
@@ -400,6 +431,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An error text that was not UTF-8, or a panic of Polars, ended `site run`](site-error-text.md)
 - [`site export` went back to an older version, or stayed at one](site-export-order.md)
 - [One flipped bit in a site's file stopped it for good](site-file-checksums.md)
+- [The site ignored rules in its state directory](site-ignored-state-rules.md)
 - [`invite --sites-file` invited revoked sites](site-list-undid-a-revocation.md)
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
 - [A power loss at a site could lose an exported version](site-power-loss.md)
@@ -431,20 +463,25 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One subject moved some sums by more than their noise covered](sums-beyond-their-noise.md)
 - [`10⁵` was imported as 105](superscript-read-as-a-digit.md)
 - [A suspension for the encoder's delta also removes the site's head terms](suspension-removes-head-terms.md)
+- [A tag made sites download a model that they held](tag-downloaded-a-held-model.md)
 - [Under a budget, a task that started with few labels never joined](task-counted-too-early.md)
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
 - [The test suite: two races, and 20 minutes](test-suite-time-and-races.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
 - [`rotate-token` voided invitations of its own directory](token-rotation-voided-own-invitations.md)
+- [The training head's bias left a site without noise](training-head-without-noise.md)
+- [Long transfers timed out and started again](transfers-started-again.md)
 - [The trial round let a failing site return, and kept a working one out](trial-round-misjudged.md)
 - [A truncated record of a revocation was accepted](truncated-admin-record.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
+- [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
 - [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
+- [A head was `fresh` on an encoder or a definition that it was not fitted to](unmarked-heads.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
 - [The unmeasured cells of an unpivoted table become events](unmeasured-cells-became-events.md)
 - [An unreadable or full disk kept the others from a cold start](unreadable-disk-blocked-cold-start.md)
@@ -464,9 +501,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
+- [A withholding blocked the evidence that would end it](withholding-without-end.md)
 - [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)
 - [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)
 - [`positive` was the quantity 1](words-read-as-quantities.md)
+- [A working site was left out of every round](working-site-starved.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
 - [A key holder that always answered wrongly stayed a key holder](wrong-key-holder-stayed.md)
