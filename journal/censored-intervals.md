@@ -44,6 +44,12 @@ The fit is a Gaussian process on the log hazard in the log time, averaged over t
 - The shape is pooled over the sites, as a pooled Kaplan-Meier curve is. If the sites with a short follow-up also have another risk, both are biased a little.
 - The path takes an output's own subjects from the round's sums. The finishing rounds clamp the path and the residual separately, and the served path clamps their sum. That differs only if one of them saturates, which it did because of the wrong count.
 
+## What remains
+
+An independent retest used log-normal times, so that sicker patients also have their events earlier. The mean risk at 365 days was .280 for a true .326, and `recalibrate` turned a correct .319 into .260.
+All rows share one survivor weight, which is exact only if the odds of all patients are proportional within an interval. The simulations above had a weak effect of the features, which hid that.
+A weight for each row needs the shape of that row's hazard, which the model does not have. More horizons give it, because a short interval has few censored rows. This is open.
+
 **Cost.** A site splits its labels again three times in a cycle. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
 
 **Tests.** `tests/learning/test_censoring.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.

@@ -30,3 +30,10 @@ The skill of `test_a_federation_that_grows_from_a_pilot_scores_like_one_with_all
 The new draw failed that test. Over nine seeds its ratio is .96 with a standard deviation of .08, against a limit of .9, so it now takes the mean of six.
 The test of heads without a signal allowed one false positive in 4 heads, and now allows 4 in 16. Six seeds each gave 1.
 The test of smaller batches failed too. Its ratio over 4 rounds has a mean of .86 and a standard deviation of .10, because the reference's sampling error lowers it. Over 16 rounds it is .95 to 1.02, and the limits are narrower.
+
+## A label without a signal
+
+The constant noise of the finishing sums drew this test's noise anew, and its skill became -.0104, against a limit of -.01.
+Over 12 draws, release 0.5.0 has a mean of -.0020 and misses the limit once (-.0129). This release has -.0022 and also misses it once.
+So the head has evidence by chance in both, in 4 or 5 of 12 draws, and the one draw hid that.
+The limit of -.01 now applies to each of the 12 draws, as an expected failure. Their mean must exceed -.005.

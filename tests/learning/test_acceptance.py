@@ -1,5 +1,9 @@
 """Configurations of `benchmarks.acceptance` that have broken its rule."""
 
+import dataclasses
+import statistics
+
+import msgspec
 import pytest
 
 from benchmarks.acceptance.configurations import create_cohort, draw_configuration
@@ -8,10 +12,26 @@ from benchmarks.acceptance.measurement import measure_federation, measure_linear
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-def test_a_label_without_a_signal_ends_level_with_a_constant():
-    """It has 4 sites, 936 subjects and 41 codes."""
-    (result,) = measure_federation(create_cohort(draw_configuration(2019)), absent_fraction=0).values()
-    assert result["skill"] > -0.01
+@pytest.fixture(scope="module")
+def skills_without_signal():
+    """For 12 draws of the noise, in a cohort of 4 sites, 936 subjects and 41 codes."""
+    cohort, skills = create_cohort(draw_configuration(2019)), []
+    for offset in range(12):
+        definition = msgspec.structs.replace(cohort.definition, seed=cohort.definition.seed + offset)
+        (result,) = measure_federation(
+            dataclasses.replace(cohort, definition=definition), absent_fraction=0
+        ).values()
+        skills.append(result["skill"])
+    return skills
+
+
+def test_a_label_without_a_signal_ends_level_with_a_constant(skills_without_signal):
+    assert statistics.mean(skills_without_signal) > -0.005
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="about 1 draw in 12 has evidence by chance")
+def test_a_label_without_a_signal_ends_level_with_a_constant_in_every_draw(skills_without_signal):
+    assert min(skills_without_signal) > -0.01
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="its evidence is 12.5, where 4 suffices")
