@@ -26,6 +26,7 @@ _IS_BOUNDARY = _CODE.is_in(START_CODES + _END_CODES)
 _IS_MOVED = pl.col("original_time_kind").is_not_null()
 
 IS_ENCOUNTER_EVENT = _IS_BOUNDARY | (_CODE == FATAL_DISCHARGE)
+HAS_TIME_OF_DAY = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
 
 
 def has_generated_id() -> pl.Expr:
@@ -160,8 +161,7 @@ def _delay_rows(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
     linked = _assign_stays(
         rows.drop_nulls(ENCOUNTER_RULE).select("index", *_KEY, _RULE, *_TIME_COLUMNS), encounters
     )
-    is_charted = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
-    is_charted &= (pl.col("start_time") < _TIME).fill_null(True)
+    is_charted = HAS_TIME_OF_DAY & (pl.col("start_time") < _TIME).fill_null(True)
     waiting = linked.join(encounters, _KEY, "left").remove((_RULE == AFTER_START) & is_charted)
     ends = waiting.select(
         "index",

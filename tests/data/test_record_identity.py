@@ -1,0 +1,112 @@
+"""Which OMOP rows and FHIR resources of two exports are one record."""
+
+import pytest
+
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions
+from mtfed.protocol.errors import DataError
+from tests.data.samples import list_events
+from tests.data.test_fhir import create_observation
+from tests.support.exports import write_fhir_export
+
+OMOP_HEADERS = {
+    "visit_occurrence": "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_end_date,"
+    "discharged_to_concept_id\n",
+    "condition_occurrence": "condition_occurrence_id,person_id,condition_concept_id,condition_start_date,"
+    "condition_type_concept_id,visit_occurrence_id\n",
+    "drug_exposure": "drug_exposure_id,person_id,drug_concept_id,drug_exposure_start_date\n",
+    "measurement": "measurement_id,person_id,measurement_concept_id,measurement_date,value_as_number\n",
+    "person": "person_id,year_of_birth,gender_concept_id\n",
+}
+SHORT_STAY, FATAL_STAY = "7,1,9201,2024-05-01,2024-05-01,0\n", "8,1,9201,2024-05-01,2024-05-09,4216643\n"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "meds"
+
+
+@pytest.fixture
+def append_export(tmp_path, directory):
+    """`content` is the lines of OMOP tables by name, or a list of FHIR resources."""
+
+    def run_import(content, **options):
+        path = tmp_path / f"export_{len(list(tmp_path.iterdir()))}"
+        if is_omop := isinstance(content, dict):
+            path.mkdir()
+            for name, lines in content.items():
+                (path / f"{name}.csv").write_text(OMOP_HEADERS[name] + lines)
+        else:
+            write_fhir_export(path, content)
+        options = ImportOptions(source_format="omop" if is_omop else "fhir", is_append=True, **options)
+        import_csv([path], directory, options=options)
+
+    return run_import
+
+
+def list_days(directory, code):
+    return sorted(time.day for _, time, *_ in list_events(directory, code))
+
+
+@pytest.mark.parametrize("answer", [None, "add", "replace"])
+def test_daily_visits_that_each_export_numbers_from_1_are_kept(append_export, directory, answer):
+    for day in (1, 2, 3):
+        visit = f"1,1,9202,2024-05-0{day},2024-05-0{day},0\n"
+        append_export({"visit_occurrence": visit}, changed_results=answer)
+    assert list_days(directory, "OUTPATIENT_VISIT") == [1, 2, 3]
+
+
+@pytest.mark.parametrize("answer", [None, "replace"])
+@pytest.mark.parametrize("second_time", ["2024-05-02 08:10", "2024-05-01 20:10"])
+def test_daily_doses_that_each_export_numbers_from_1_are_kept(append_export, directory, answer, second_time):
+    for time in ("2024-05-01 08:10", second_time):
+        lines = "".join(f"{subject},{subject},1000,{time}\n" for subject in range(1, 21))
+        append_export({"drug_exposure": lines}, changed_results=answer)
+    assert len(list_events(directory)) == 40
+
+
+@pytest.mark.parametrize("second_time", ["2024-05-02 08:10", "2024-05-01 20:10"])
+def test_equal_results_among_others_that_each_export_numbers_from_1_are_kept(
+    append_export, directory, second_time
+):
+    for time, values in (("2024-05-01 08:10", (1, 2, 3)), (second_time, (1, 4, 5))):
+        lines = "".join(f"{index},{index},3016723,{time},{value}\n" for index, value in enumerate(values, 1))
+        append_export({"measurement": lines}, changed_results="replace")
+    assert len(list_events(directory)) == 6
+
+
+@pytest.mark.parametrize(("answer", "expected_count"), [("add", 2), ("replace", 1)])
+def test_the_answer_decides_on_a_visit_with_a_stored_identifier_and_date(
+    append_export, directory, answer, expected_count
+):
+    append_export({"visit_occurrence": "1,1,9202,2024-05-01 08:10,2024-05-01 09:10,0\n"})
+    export = {"visit_occurrence": "1,1,9202,2024-05-01 15:10,2024-05-01 16:10,0\n"}
+    with pytest.raises(DataError, match="stored for that subject and identifier"):
+        append_export(export)
+    append_export(export, changed_results=answer)
+    assert list_days(directory, "OUTPATIENT_VISIT") == [1] * expected_count
+
+
+def test_one_repeated_row_does_not_prove_that_the_next_dose_is_a_correction(append_export, directory):
+    first, second = (
+        {"drug_exposure": f"1,1,2000,2024-04-20 08:10\n2,1,1000,2024-05-0{day} 08:10\n"} for day in (1, 2)
+    )
+    append_export(first)
+    with pytest.raises(DataError, match="stored for that subject and identifier"):
+        append_export(second)
+    append_export(second, changed_results="add")
+    assert list_days(directory, "OMOP//1000") == [1, 2]
+
+
+def test_a_complete_export_corrects_the_date_of_a_dose(append_export, directory):
+    others = "1,1,2000,2024-04-20 08:10\n2,1,2000,2024-04-21 08:10\n"
+    for day in (1, 5):
+        append_export({"drug_exposure": f"{others}3,1,1000,2024-05-0{day} 08:10\n"})
+    assert list_days(directory, "OMOP//1000") == [5]
+
+
+def test_a_repeated_row_replaces_no_earlier_row_with_its_identifier(append_export, directory):
+    append_export({"drug_exposure": "1,1,1000,2024-05-01 08:10\n"})
+    append_export({"drug_exposure": (lines := "1,1,1000,2024-05-02 08:10\n")})
+    append_export({"drug_exposure": f"{lines}2,1,1000,2024-05-03 08:10\n"})
+    assert list_days(directory, "OMOP//1000") == [1, 2, 3]
