@@ -110,3 +110,15 @@ def test_a_repeated_row_replaces_no_earlier_row_with_its_identifier(append_expor
     append_export({"drug_exposure": (lines := "1,1,1000,2024-05-02 08:10\n")})
     append_export({"drug_exposure": f"{lines}2,1,1000,2024-05-03 08:10\n"})
     assert list_days(directory, "OMOP//1000") == [1, 2, 3]
+
+
+def test_a_later_version_id_corrects_a_resource_that_had_an_update_time(append_export, directory):
+    append_export([create_observation(meta={"versionId": "1", "lastUpdated": "2024-05-01T18:00:00+08:00"})])
+    append_export([create_observation(meta={"versionId": "2"}, valueQuantity={"value": 3})])
+    assert [value for *_, value in list_events(directory)] == [3]
+
+
+def test_an_update_time_does_not_outrank_a_version_id_in_one_file(append_export, directory):
+    first = create_observation(meta={"versionId": "1", "lastUpdated": "2024-05-01T18:00:00+08:00"})
+    append_export([first, create_observation(meta={"versionId": "2"}, valueQuantity={"value": 3})])
+    assert [value for *_, value in list_events(directory)] == [3]

@@ -34,6 +34,8 @@ _CONTENT = (
     .then(pl.col("result_id").hash())
     .otherwise(pl.struct("code", "time", "numeric_value", "text_value").hash())
 )
+_MINIMUM_UPDATE_TIME = 10**14
+"""In microseconds, which is in 1973."""
 _TABLE = pl.col(RECORD_ID).str.split("/").list.first()
 _ROW_KEY, _CONTENT_KEY = ["subject_id", RECORD_ID], ["subject_id", "content"]
 
@@ -48,9 +50,9 @@ def select_last_versions(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFram
     rows = rows.with_row_index()
     records = rows.filter(has_versions)
     is_deletion = pl.col("time").is_null() & _is_excluded(records, stated) & pl.col(ENCOUNTER_RULE).is_null()
+    stated_version = pl.when(_is_update_time(RECORD_VERSION).n_unique().over(_KEY) == 1).then(RECORD_VERSION)
     times = (
-        pl.when(time.is_not_null().all().over(_KEY)).then(time)
-        for time in (pl.col(RECORD_VERSION), _ISSUE_TIME)
+        pl.when(time.is_not_null().all().over(_KEY)).then(time) for time in (stated_version, _ISSUE_TIME)
     )
     ordered = records.sort(is_deletion, *times, "source_index", pl.col(RECORD_NUMBER).cast(pl.Int64))
     last = ordered.filter(version.hash() == version.hash().last().over(_KEY))
@@ -129,6 +131,11 @@ def replace_records(
     return removed, pl.concat([rows, last], how="diagonal_relaxed")
 
 
+def _is_update_time(column: str) -> pl.Expr:
+    """Select the versions in `column` that are a `lastUpdated`, and so incomparable with a `versionId`."""
+    return pl.col(column) >= _MINIMUM_UPDATE_TIME
+
+
 def _is_excluded(rows: pl.DataFrame, stated: StatedRules) -> pl.Expr:
     return pl.col("status").is_in(list_excluded_statuses(rows["status"], stated).implode()).fill_null(False)
 
@@ -172,7 +179,10 @@ def _split_outdated_versions(old: pl.DataFrame, rows: pl.DataFrame) -> tuple[pl.
     )
     version, next_version = pl.col(RECORD_VERSION), pl.col(f"{RECORD_VERSION}_next")
     is_outdated = (
-        pl.when(version != next_version)
+        pl.when(
+            version != next_version,
+            _is_update_time(RECORD_VERSION) == _is_update_time(f"{RECORD_VERSION}_next"),
+        )
         .then(version > next_version)
         .otherwise(pl.col("issue_time") > pl.col("issue_time_next"))
     )
