@@ -3,6 +3,8 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
+from msgspec import UNSET, structs
 
 from mtfed import codec
 from mtfed.admin import invariants
@@ -14,6 +16,7 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
+from mtfed.protocol.settings import Settings
 from tests.learning.linear_sites import (
     BINARY,
     CODE_COUNT,
@@ -73,7 +76,7 @@ class MigratingFederation:
             parent_hash=hash_bytes(encode(parent)),
             parent=federation.model,
         )
-        self._check_version(parent_model)
+        self._check_version(parent, parent_model)
         federation.definition = definition.apply_specification(planned.migration.specification)
         for site_id, rows in self._sites.items():
             federation.set_dataset(site_id, split_subjects(select_codes(rows, len(definition.features) - 1)))
@@ -81,9 +84,9 @@ class MigratingFederation:
     def run_rounds(self, round_count, **options):
         """Stop at a promotion."""
         for _ in range(round_count):
-            parent = self.federation.model
+            parent_manifest, parent = self.federation.manifest, self.federation.model
             assert not list(invariants.check_round_heads(self.federation.run_round(**options)))
-            self._check_version(parent)
+            self._check_version(parent_manifest, parent)
             if self.federation.model.challenger is None:
                 return
 
@@ -94,13 +97,19 @@ class MigratingFederation:
         features = select_codes(HOLDOUT, len(definition.features)).features
         return compute_outputs(load_encoder(definition, device="cpu"), model, TASKS, features)
 
-    def _check_version(self, parent):
-        manifest, model = self.federation.manifest, self.federation.model
-        constraints = invariants.extract_constraints(manifest)
-        assert not list(invariants.check_unchanged_heads(self._definition.layout, constraints, parent, model))
-        assert not list(
-            invariants.check_specification(manifest.version, manifest.specification or None, parent, model)
-        )
+    def list_violations(self, parent_manifest, parent, manifest, model):
+        constraints, reference = invariants.extract_constraints(manifest), manifest.specification or None
+        return [
+            *invariants.check_unchanged_heads(self._definition.layout, constraints, parent, model),
+            *invariants.check_specification(manifest.version, reference, parent, model),
+            *invariants.check_served_specification(
+                self._definition.get_specification(), reference, parent_manifest.specification or None, model
+            ),
+        ]
+
+    def _check_version(self, parent_manifest, parent):
+        federation = self.federation
+        assert not self.list_violations(parent_manifest, parent, federation.manifest, federation.model)
 
 
 def assert_is_promoted(federation, code_count):
@@ -145,3 +154,68 @@ def test_forgetting_a_site_completes_the_migration(tmp_path):
     migrating.run_rounds(30)
     assert federation.manifest.is_forgetting
     assert_is_promoted(federation, CODE_COUNT - 1)
+
+
+def test_a_migration_keeps_the_mismatches_of_a_head(tmp_path):
+    migrating = MigratingFederation(tmp_path)
+    federation, task = migrating.federation, structs.replace(TASKS["rare"], definition="0" * 64)
+    federation.apply_settings(Settings(tasks=TASKS | {"rare": task}))
+    assert federation.run_round().heads["rare"].mismatches == ("definition",)
+    migrating.remove_last_code()
+    assert federation.manifest.heads["rare"].mismatches == ("definition",)
+
+
+def test_a_promotion_in_an_idle_federation_is_validated_before_it_idles_again(tmp_path):
+    migrating = MigratingFederation(tmp_path)
+    federation = migrating.federation
+    federation.apply_settings(structs.replace(federation.manifest.settings, pace="continuous"))
+    migrating.remove_last_code()
+    migrating.run_rounds(1)
+    while not all(federation.state.is_finished(task) for task in TASKS):
+        migrating.run_rounds(1)
+    migrating.run_rounds(6, absent_sites=RARE_SITES)
+    assert federation.idle_count > 0
+    migrating.run_rounds(1)
+    assert federation.model.challenger is None
+    idle_count = federation.idle_count
+    migrating.run_rounds(1)
+    migrating.run_rounds(1)
+    assert federation.idle_count == idle_count
+
+
+@pytest.mark.parametrize("round_count", [0, 4])
+def test_the_audit_detects_a_changed_served_model_beside_a_migration(tmp_path, round_count):
+    migrating = MigratingFederation(tmp_path)
+    federation = migrating.federation
+    parent = federation.manifest, federation.model
+    migrating.remove_last_code()
+    for _ in range(round_count):
+        parent = federation.manifest, federation.model
+        migrating.run_rounds(1)
+    manifest, model = federation.manifest, federation.model
+
+    heads = {task: head + 1 for task, head in model.heads.items()}
+    specification = structs.replace(model.specification, features=model.specification.features[::-1])
+    for changes, expected in [
+        ({"heads": heads}, "head rare differs"),
+        ({"specification": specification}, "served"),
+        ({"specification": specification, "heads": heads}, "head rare differs"),
+    ]:
+        assert expected in " ".join(migrating.list_violations(*parent, manifest, replace(model, **changes)))
+    for served_version in (7, UNSET):
+        reference = structs.replace(manifest.specification, served_version=served_version)
+        assert migrating.list_violations(*parent, structs.replace(manifest, specification=reference), model)
+
+
+def test_the_audit_detects_an_unreported_head_in_the_promotion_of_a_migration(tmp_path):
+    migrating = MigratingFederation(tmp_path)
+    federation = migrating.federation
+    migrating.remove_last_code()
+    while federation.model.challenger:
+        parent = federation.manifest, federation.model
+        migrating.run_rounds(1)
+    heads = federation.manifest.heads
+    heads = heads | {"rare": structs.replace(heads["rare"], changed_version=1)}
+    manifest = structs.replace(federation.manifest, heads=heads)
+    violations = migrating.list_violations(*parent, manifest, federation.model)
+    assert violations == ["unchanged head rare differs from its parent"]

@@ -155,6 +155,13 @@ class _Audit:
                     violations += invariants.check_specification(
                         version, self._specifications[version], parent.model, child.model
                     )
+                if {version - 1, version} <= self._specifications.keys():
+                    violations += invariants.check_served_specification(
+                        rebuilder.definition.get_specification(),
+                        self._specifications[version],
+                        self._specifications[version - 1],
+                        child.model,
+                    )
                 self.violations += [f"version {version}: {violation}" for violation in violations]
                 parent = child
                 rebuilt_count += 1

@@ -5,10 +5,12 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
+from msgspec import UNSET
+
 from mtfed import codec
 from mtfed.learning.state import LearnerState, read_state
 from mtfed.protocol.base import Digest, encode, hash_bytes
-from mtfed.protocol.definition import Definition, Layout
+from mtfed.protocol.definition import Definition, Layout, ModelSpecification
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import Manifest, RoundResult, SpecificationReference, VersionRecord
 from mtfed.protocol.manifest_header import select_site_manifest
@@ -169,7 +171,7 @@ def check_unchanged_heads(
     layout: Layout, constraints: HeadConstraints, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
     """Require that the unchanged heads equal the parent's, and that no challenger trains a stale head."""
-    if model.specification != parent.specification:
+    if constraints.is_migration and model.challenger is None and model.specification != parent.specification:
         return  # A migration can only move the entries of a head, along with those of the embedding.
 
     def is_equal(task: str, first: codec.Model, second: codec.Model) -> bool:
@@ -199,6 +201,18 @@ def check_specification(
     version: int, reference: SpecificationReference | None, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
     """Require that `reference` is to the model's specification, which only migrations change."""
+    if model.specification != parent.specification:
+        is_migration = reference is not None and reference.version == version
+        if model.challenger is None:  # A promotion serves the specification that was in force.
+            may_change = is_migration or model.specification == parent.in_force.specification
+        else:  # The first deferred migration makes the served model state the specification of version 0.
+            may_change = is_migration and parent.specification is None
+        if not may_change:
+            yield "the served specification changes without a migration or a promotion"
+    has_served_version = reference is not None and reference.served_version is not UNSET
+    # A migration can return to the served specification, so both models may have the same one.
+    if has_served_version not in (model.in_force is not model, model.challenger is not None):
+        yield "the manifest and the model disagree on whether only the challenger has the specification"
     parent, model = parent.in_force, model.in_force
     digest = None if model.specification is None else hash_bytes(encode(model.specification))
     if digest != (reference and reference.digest):
@@ -207,3 +221,21 @@ def check_specification(
         reference is not None and reference.version == version
     ):
         yield "the manifest and the step disagree on whether the version is a migration"
+
+
+def check_served_specification(
+    initial: ModelSpecification,
+    reference: SpecificationReference | None,
+    parent_reference: SpecificationReference | None,
+    model: codec.Model,
+) -> Iterator[str]:
+    """Require that `served_version` is the parent's. `initial` is the specification of version 0."""
+    if reference is None or reference.served_version is UNSET:
+        return
+    expected = 0 if parent_reference is None else parent_reference.version
+    if parent_reference is not None and parent_reference.served_version is not UNSET:
+        expected = parent_reference.served_version
+    if reference.served_version != expected:
+        yield f"the manifest's served_version is {reference.served_version}, expected {expected}"
+    elif expected == 0 and model.specification != initial:
+        yield "the served model does not have the specification of version 0"

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.encoder_process import check_encoder_in_new_process
+from mtfed.admin.feature_changes import is_unit_conversion, list_extending_codes, needs_other_values
 from mtfed.codec.migration import defer_migration
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
@@ -62,8 +63,12 @@ async def plan_model_change(
             f"The encoder changes from version {definition.format_version} to {target.format_version}, "
             f"which has {target.layout.parameter_count:,} parameters."
         )
-    # A rescaling that comes with another unit describes the same values, which the sites then convert.
-    has_other_inputs = bool(removed or reinterpreted or set(rescaled).difference(changed_units))
+    if extending := list_extending_codes(added, definition.features):
+        descriptions.append(f"These codes can take events from existing codes: {format_names(extending)}.")
+    has_other_values = any(
+        needs_other_values(old, new) and not is_unit_conversion(old, new) for old, new in pairs.items()
+    )
+    has_other_inputs = bool(removed or reinterpreted or extending or has_other_values)
     is_preserved = planned.changed_tasks == [] and not planned.output_error and not has_other_inputs
     if model.in_force is not model or (model.heads and not is_preserved):
         step = defer_migration(planned.step, definition.get_specification())

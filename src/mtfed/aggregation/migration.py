@@ -93,7 +93,10 @@ def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:
             quorum=parent.quorum,
             is_stale=True,
             changed_version=parent.changed_version,
+            lacks_evidence=parent.lacks_evidence,
             is_below_minimum=parent.is_below_minimum,
+            is_outdated=parent.is_outdated,
+            mismatches=parent.mismatches,
         )
     return HeadRecord(
         quorum=parent.quorum, is_stale=parent.is_untrained or bool(parent.is_below_minimum), changed_version=0

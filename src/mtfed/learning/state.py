@@ -281,6 +281,17 @@ class LearnerState(Struct, frozen=True, kw_only=True):
         return self.incumbent is not None and self.incumbent.is_superseded
 
     @property
+    def awaits_migrated_heads(self) -> bool:
+        """Whether a migration's challenger is trained, but lacks a head or a quorum for its promotion.
+
+        That wait has no timeout, unless the cycle also forgets a site.
+        """
+        cycle = self.cycle
+        if cycle is None or cycle.next_reason or cycle.forgetting_count != self.forgotten_count:
+            return False
+        return self.is_migrating and cycle.outcome is None and cycle.comparison_round_count > 0
+
+    @property
     def squared_errors(self) -> dict[str, float]:
         """By task, and by output."""
         records = dict(self.tasks)

@@ -20,7 +20,7 @@ from mtfed.coordinator.api.site_status import (
     list_site_alerts,
     list_site_statuses,
 )
-from mtfed.coordinator.api.task_status import describe_task, list_deferral_alerts
+from mtfed.coordinator.api.task_status import describe_task, list_deferral_alerts, list_migration_alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
@@ -158,6 +158,7 @@ class StatusReporter:
                 *list_site_alerts(sites, self._monitor.table, context.now),
                 *list_encoder_alerts(manifest),
                 *list_deferral_alerts(tasks),
+                *list_migration_alerts(state, manifest, settings.settings),
                 *self._alerts.task_messages.values(),
             ),
         )

@@ -4,8 +4,8 @@ from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import list_recoveries
-from mtfed.learning.fits import compute_unfitted_shares
-from mtfed.learning.state import Cycle, HeadFit
+from mtfed.learning.fits import compute_unfitted_shares, is_finished_on_encoder
+from mtfed.learning.state import Cycle, HeadFit, LearnerState
 from mtfed.learning.triggers import get_retry_version
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
@@ -125,6 +125,22 @@ def list_deferral_alerts(tasks: Mapping[str, TaskStatus]) -> list[str]:
         for name, task in tasks.items()
         if task.advice and task.advice.startswith(_DEFERRAL)
     ]
+
+
+def list_migration_alerts(state: LearnerState, manifest: Manifest, settings: Settings) -> list[str]:
+    """Name the served heads for which a migration's promotion waits. `state` is that of `manifest`."""
+    tasks = [
+        task
+        for task, head in manifest.heads.items()
+        if state.awaits_migrated_heads and task in settings.tasks and head.changed_version
+        if head.is_stale or not is_finished_on_encoder(state, task)
+    ]
+    alert = (
+        f"the promotion of the changed model waits for {format_names(tasks)}, and the former model stays "
+        "served. Restore each task's quorum, or remove the task from federation.toml. "
+        "If it has its quorum and no cycle starts, run `mtfed admin retrain`"
+    )
+    return [alert] if tasks else []
 
 
 def _describe_deferral(manifest: Manifest, cycle: Cycle | None, task: str) -> str | None:

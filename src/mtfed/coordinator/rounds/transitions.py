@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
 from mtfed.aggregation.protection import SitePolicy
+from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.learning.directive import get_directive
 from mtfed.learning.learner import LabelCounts, Learner
 from mtfed.learning.lifecycle import DEFAULT_LEARNER
@@ -101,10 +102,11 @@ def open_round(
     `changed_revision` is that of the last change of the settings or of a site. A federation with a
     `last_version` does not idle, because someone waits for that version.
     """
-    cycle = get_directive(plan).cycle
+    directive = get_directive(plan)
+    has_ended = directive.cycle.has_ended and not directive.cycle.next_reason
     is_committed = previous.latest.round_number == previous.round_number
     is_unchanged = is_committed and changed_revision <= previous.planned_revision
-    is_quiet = is_unchanged and cycle.has_ended and not cycle.next_reason
+    is_quiet = is_unchanged and (has_ended or directive.state.awaits_migrated_heads)
     quiet_round_count = previous.quiet_round_count + 1 if is_quiet else 0
     can_idle = settings.settings.pace == "continuous" and settings.settings.last_version is None
     if can_idle and quiet_round_count > _QUIET_ROUND_COUNT and not previous.is_idle:
@@ -156,9 +158,12 @@ def list_suspended_sites(error: RoundRefusedError) -> list[str]:
 
 
 def finish_round(record: RoundRecord, result: RoundResult) -> RoundRecord:
+    """A step, such as a promotion that was awaited, resets `quiet_round_count`, so its model is validated."""
+    has_step = result.version is not None and result.version.step_hash != UNCHANGED_STEP_HASH
     return replace(
         record,
         round_number=result.round_number,
+        quiet_round_count=0 if has_step else record.quiet_round_count,
         state=RoundState.FINISHED,
         is_idle=False,
         latest=result.version or record.latest,

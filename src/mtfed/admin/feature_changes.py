@@ -1,0 +1,57 @@
+"""Which edits of features.csv give a model other inputs for the same events.
+
+A comparison of two models' outputs starts from feature rows, so it cannot detect these.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+
+from mtfed.data.rules.mapping import MappingRule
+from mtfed.data.rules.result_words import find_schema_words
+from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.vocabulary import normalize_spelling
+from mtfed.protocol.definition import FeatureSpec
+
+_CONVERSION_TOLERANCE = 0.01
+"""The relative error of a ratio of a converted mean and std that have three significant digits."""
+
+
+def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureSpec]) -> list[str]:
+    """Return those of `added_codes` that are a code of `features` with a suffix, after any separator.
+
+    Such a code takes the events that have the suffix as their modifier.
+    """
+    keys = {normalize_spelling(feature.code) for feature in features}
+    return [
+        code
+        for code in added_codes
+        for key in [normalize_spelling(code)]
+        if any(character == " " and key[:index] in keys for index, character in enumerate(key))
+    ]
+
+
+def needs_other_values(old: FeatureSpec, new: FeatureSpec) -> bool:
+    """Return whether the scaling or the unit differs. Without a `kind`, a unit also decides about words."""
+    old_words, new_words = (
+        find_schema_words(spec, MappingRule(code=spec.code), is_category=False) for spec in (old, new)
+    )
+    return (old.mean, old.std) != (new.mean, new.std) or _has_other_unit(old, new) or old_words != new_words
+
+
+def is_unit_conversion(old: FeatureSpec, new: FeatureSpec) -> bool:
+    """Return whether `new` has another unit than `old`, and one factor converts both the mean and the std."""
+    if old.mean is None or old.std is None or new.mean is None or new.std is None or old.std == new.std:
+        return False
+    has_one_factor = math.isclose(new.mean * old.std, old.mean * new.std, rel_tol=_CONVERSION_TOLERANCE)
+    return has_one_factor and _has_other_unit(old, new)
+
+
+def _has_other_unit(old: FeatureSpec, new: FeatureSpec) -> bool:
+    """A site converts no value for a first unit, a removed one, or another spelling."""
+    old_unit, new_unit = old.unit or "", new.unit or ""
+    keys = {normalize_unit(old_unit), normalize_unit(new_unit)}
+    if len(keys) == 1 or "" in keys or old.mean is None or old.std is None:
+        return False
+    return not is_equal_by_valence(
+        old.code, new_unit, old_unit, mean=new.mean, reference_scaling=(old.mean, old.std)
+    )

@@ -1,0 +1,37 @@
+"""Which edits of features.csv give a model other inputs for the same events."""
+
+import pytest
+from msgspec import UNSET
+
+from mtfed.admin.feature_changes import is_unit_conversion, list_extending_codes, needs_other_values
+from mtfed.protocol.definition import FeatureSpec
+
+
+def test_a_code_extends_another_after_any_separator():
+    features = [FeatureSpec(code=code) for code in ("LAB//LACTATE", "ICD10//E11")]
+    extending = ["LAB//LACTATE//Arterial blood", "lab/lactate_venous", "LAB//LACTATE//Urine//HIGH"]
+    others = ["LAB//SODIUM", "LAB//LACTATES", "ICD10//E11.9", "LAB"]
+    assert list_extending_codes([*extending, *others], features) == extending
+
+
+@pytest.mark.parametrize(
+    ("code", "old", "new", "expected"),
+    [
+        ("AGE", (60, 10, UNSET), (60, 10, "years"), "same"),
+        ("WBC", (9, 4, "K/uL"), (9, 4, "10^9/L"), "same"),
+        ("SODIUM", (140, 4, "mEq/L"), (140, 4, "mmol/L"), "same"),
+        ("CREATININE", (1.44, 1.34, "mg/dL"), (127, 118, "umol/L"), "converted"),
+        ("CALCIUM", (4.6, 0.4, "mEq/L"), (2.3, 0.2, "mmol/L"), "converted"),
+        ("AGE", (60, 10, UNSET), (66, 11, "years"), "other"),
+        ("AGE", (60, 10, "years"), (66, 11, UNSET), "other"),
+        ("WBC", (9, 4, "K/uL"), (9.9, 4.4, "10^9/L"), "other"),
+        ("SODIUM", (140, 4, "mEq/L"), (147, 4.2, "mmol/L"), "other"),
+        ("CREATININE", (1.44, 1.34, "mg/dL"), (1.44, 1.34, "umol/L"), "other"),
+        ("CREATININE", (1.44, 1.34, "mg/dL"), (140, 118, "umol/L"), "other"),
+        ("SMOKER", (2, 1, UNSET), (2, 1, "yes/no"), "other"),
+    ],
+)
+def test_only_one_factor_between_two_stated_units_is_a_conversion(code, old, new, expected):
+    old, new = (FeatureSpec(code=code, mean=mean, std=std, unit=unit) for mean, std, unit in (old, new))
+    assert needs_other_values(old, new) == (expected != "same")
+    assert is_unit_conversion(old, new) == (expected == "converted")
