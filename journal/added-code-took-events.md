@@ -12,4 +12,4 @@
 
 **Not covered.** `CULTURE//Urine` also takes events from `CULTURE//POSITIVE` in a schema without `CULTURE`. By the names alone, that is the same as adding `LAB//UREA` beside `LAB//SODIUM`.
 
-**Tests.** `tests/cluster/test_migration_inputs.py`, `tests/admin/test_feature_changes.py`.
+**Tests.** `tests/cluster/test_migration_inputs.py`, `tests/admin/test_feature_changes.py`, where the uncovered case is an expected failure.

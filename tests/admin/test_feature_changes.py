@@ -4,7 +4,11 @@ import pytest
 from msgspec import UNSET
 
 from mtfed.admin.feature_changes import is_unit_conversion, list_extending_codes, needs_other_values
+from mtfed.data.rules.code_readings import CodeResolver
+from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.records import DataRules
 from mtfed.protocol.definition import FeatureSpec
+from tests.support.open_bugs import check_setup, create_open_case
 
 
 def test_a_code_extends_another_after_any_separator():
@@ -35,3 +39,20 @@ def test_only_one_factor_between_two_stated_units_is_a_conversion(code, old, new
     old, new = (FeatureSpec(code=code, mean=mean, std=std, unit=unit) for mean, std, unit in (old, new))
     assert needs_other_values(old, new) == (expected != "same")
     assert is_unit_conversion(old, new) == (expected == "converted")
+
+
+@pytest.mark.parametrize(
+    "codes",
+    [
+        ["CULTURE//POSITIVE", "CULTURE"],
+        create_open_case(["CULTURE//POSITIVE"], reason="the added code extends no code of the schema"),
+    ],
+)
+def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes):
+    def find_index(features):
+        resolver = CodeResolver(DataRules(), CodeMapping.from_records(()), features, lambda _: False, {})
+        return resolver.resolve_code("CULTURE", None, "Urine", "//POSITIVE")[1]
+
+    features, added = [FeatureSpec(code=code) for code in codes], FeatureSpec(code="CULTURE//Urine")
+    check_setup(find_index(features) == 0, "the event is not read as CULTURE//POSITIVE")
+    assert find_index([*features, added]) == 0 or list_extending_codes([added.code], features)
