@@ -22,6 +22,7 @@ from mtfed.data.meds.directory import EVENTS_DIRECTORY
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE
 from mtfed.data.store.batches import BatchRecord
+from mtfed.data.store.deleted_ids import DeletedIds
 from mtfed.data.store.facts import INSTANT, NO_TIME, SOURCE_FACTS, add_missing_columns, is_birth
 from mtfed.data.store.journal import Journal
 from mtfed.data.store.shards import Shard
@@ -45,7 +46,9 @@ class EventImporter:
         self._update, self._describer, self._history, self._order = update, describer, history, order
         self._batch, self._survey, self._deleted_ids = history.batch, survey, deleted_ids
         self._journal, self._moved = Journal(update, self._batch.number), moved
-        self._journal.write_deleted_ids(deleted_ids)
+        self._hashed_ids = DeletedIds.from_ids(deleted_ids) if deleted_ids else None
+        if self._hashed_ids:
+            self._journal.write_deleted_ids(self._hashed_ids)
 
     def merge_rows(self, shards: Sequence[Shard], rows: pl.DataFrame) -> tuple[pl.Series, pl.DataFrame]:
         """It is a `Merger`."""
@@ -197,7 +200,7 @@ class EventImporter:
     ) -> tuple[pl.Series, pl.DataFrame]:
         """Return like `_apply_export`. `stored` has `index`. `added` is what the newest export would add."""
         reader = ExportReader(self._update, self._describer, self._order, rows["subject_id"].unique())
-        own_exports = reader.split_exports(self._batch, rows, self._deleted_ids)
+        own_exports = reader.split_exports(self._batch, rows, self._hashed_ids)
         base, exports = reader.rewind_batches(self._history.batches, stored.drop("index"), own_exports)
         is_undecided = self._order.stated is None and self._order.next_batch is not None
         state = self._apply_exports(base, sorted(exports, key=lambda item: item.rank), asks=not is_undecided)
@@ -235,7 +238,8 @@ class EventImporter:
 
     def _apply_exports(self, state: pl.DataFrame, exports: Sequence[Export], *, asks: bool) -> pl.DataFrame:
         for export in exports:
-            state = state.remove(pl.col("result_id").is_in(export.deleted_ids))
+            if export.deleted_ids:
+                state = export.deleted_ids.remove_rows(state)
             if export.replaced_rows is not None:
                 state = subtract_rows(state, export.replaced_rows)
             if export.rows.height:

@@ -12,6 +12,7 @@ from mtfed.data.importing.event_keys import STATE_SCHEMA, EventDescriber, hash_f
 from mtfed.data.importing.export_order import ExportOrder, Rank
 from mtfed.data.meds.directory import EVENTS_DIRECTORY
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER, BatchRecord
+from mtfed.data.store.deleted_ids import DeletedIds
 from mtfed.data.store.journal import Journal
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.updates import Update
@@ -28,7 +29,7 @@ class Export:
     rank: Rank
     batch: BatchRecord
     rows: pl.DataFrame
-    deleted_ids: Sequence[str] = ()
+    deleted_ids: DeletedIds | None = None
     replaced_rows: pl.DataFrame | None = None
     """What a batch of release 0.5.0 has replaced. It stands for its answers, which are not recorded."""
 
@@ -77,13 +78,13 @@ class ExportReader:
             elif rows.height:
                 answered = replace(batch, dated_results="add", changed_results="replace")
                 exports.append(
-                    Export(self.order.get_rank(batch, 0), answered, _fill_flags(rows), (), replaced)
+                    Export(self.order.get_rank(batch, 0), answered, _fill_flags(rows), None, replaced)
                 )
             state = pl.concat([state.remove(batch=batch.number), replaced], how="diagonal_relaxed")
         return state, exports
 
     def split_exports(
-        self, batch: BatchRecord, rows: pl.DataFrame, deleted_ids: Sequence[str]
+        self, batch: BatchRecord, rows: pl.DataFrame, deleted_ids: DeletedIds | None
     ) -> list[Export]:
         ranks, exports = self.order.list_ranks(batch), []
         event_indexes = [index for index, source in enumerate(batch.sources) if source.has_events]

@@ -7,7 +7,7 @@ export's events equal stored rows, so `batches/N/journal/` has only:
   was stored after the import. The default is N.
 - `omitted_*.parquet`: the keys of the exceptions.
 - `events_*.parquet`: the export's other events.
-- `deleted.parquet`: the `result_id` of each deleted FHIR resource of which no event was stored.
+- `deleted.json`: its `DeletedIds`.
 - `labels/`: the keys of the labels that are not under `added/`.
 """
 
@@ -17,13 +17,15 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.meds.directory import list_parquet_files
-from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.meds_writer import write_table
 from mtfed.data.store import batches
+from mtfed.data.store.deleted_ids import DeletedIds
 from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, TIME_TYPE
 from mtfed.data.store.scratch import drop_empty_columns
 from mtfed.data.store.shards import Shard, read_shard
 from mtfed.data.store.updates import Update
+from mtfed.protocol.base import format_json
 
 _RANGE_SCHEMA = pl.Schema({"subject_id": pl.Int64, "first_batch": pl.Int32})
 _ROW_KEY = [
@@ -42,7 +44,6 @@ _CONTENT = pl.struct(
     *("time", "known_time", "unit", "status", "modifier", "result_id", ENCOUNTER_ID, ENCOUNTER_RULE),
 ).hash()
 _BATCH = pl.col("batch").fill_null(batches.MIGRATED_BATCH_NUMBER)
-_DELETED_SCHEMA = pl.Schema({"result_id": pl.String})
 _LABEL_SCHEMA = pl.Schema(
     {"subject_id": pl.Int64(), "prediction_time": TIME_TYPE, "source_index": pl.Int32()}
 )
@@ -87,10 +88,8 @@ class Journal:
             if table.height:
                 write_table(self._stage_file(prefix), table.sort("subject_id", maintain_order=True))
 
-    def write_deleted_ids(self, result_ids: Sequence[str]) -> None:
-        if result_ids:
-            table = pl.DataFrame([result_ids], _DELETED_SCHEMA, orient="col")
-            write_table(self._update.stage_file(f"{self._name}/deleted.parquet"), table)
+    def write_deleted_ids(self, deleted_ids: DeletedIds) -> None:
+        self._update.write_file(f"{self._name}/deleted.json", format_json(deleted_ids))
 
     def write_labels(self, shard_name: str, rows: pl.DataFrame) -> None:
         if rows.height:
@@ -115,9 +114,8 @@ class Journal:
         """The frames lack the columns without a value."""
         return _read_subjects(sorted(self._directory.glob("events_*.parquet")), subject_ids)
 
-    def read_deleted_ids(self) -> list[str]:
-        path = self._directory / "deleted.parquet"
-        return read_table(path, _DELETED_SCHEMA)["result_id"].to_list() if path.exists() else []
+    def read_deleted_ids(self) -> DeletedIds | None:
+        return batches.read_record(self._directory / "deleted.json", DeletedIds)
 
     def read_labels(self, shard_name: str, subject_ids: pl.Series) -> pl.DataFrame:
         """Return the key and the `source_index` of each label that the export had."""
