@@ -148,7 +148,7 @@ def load_dataset(
     def load_rows() -> Dataset:
         task_types = _select_task_types(directory, tasks, policy)
         return assemble_dataset(
-            open_reader(directory, policy, rules),
+            open_reader(directory, policy, rules, features),
             features,
             task_types,
             split,
@@ -183,19 +183,30 @@ def load_unlabelled_dataset(
     return _load_by_stored_rules(
         directory,
         lambda: assemble_unlabelled_dataset(
-            open_reader(directory, UNRESTRICTED, rules), features, index_path, split, observe_events
+            open_reader(directory, UNRESTRICTED, rules, features, uses_last_events=index_path is None),
+            features,
+            index_path,
+            split,
+            observe_events,
         ),
     )
 
 
-def open_reader(directory: Path, policy: ReadPolicy, model_rules: DataRules | None) -> "MedsReader":
+def open_reader(
+    directory: Path,
+    policy: ReadPolicy,
+    model_rules: DataRules | None,
+    features: Sequence[FeatureSpec],
+    *,
+    uses_last_events: bool = False,
+) -> "MedsReader":
     from mtfed.data.legacy.site_rules import add_previous_reading
     from mtfed.data.meds.reader import MedsReader
 
     rules = apply_model_rules(read_directory_rules(directory), model_rules)
-    return MedsReader(
-        directory, policy, add_previous_reading(directory, rules) if rules.stated.reading else rules
-    )
+    if rules.stated.reading:
+        rules = add_previous_reading(directory, rules, features, uses_last_events=uses_last_events)
+    return MedsReader(directory, policy, rules)
 
 
 def _load_by_stored_rules(

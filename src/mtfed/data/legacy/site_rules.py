@@ -1,7 +1,9 @@
 """Stating how release 0.4.3 read a directory that has not been migrated, for the models trained then."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
+import polars as pl
 from msgspec.structs import replace
 
 from mtfed.data.inspection.findings import format_codes
@@ -9,14 +11,17 @@ from mtfed.data.legacy.events import EventConverter
 from mtfed.data.legacy.records import read_zone_record
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.rules.normalization import STORED_SCHEMA, remove_excluded_rows
+from mtfed.data.rules.calendar import is_maximum_date
+from mtfed.data.rules.normalization import ReadRules, normalize_events
 from mtfed.data.rules.proposals import Survey
 from mtfed.data.rules.records import RULES_FILE, DataRules, StatedRules, read_rules, write_rules
 from mtfed.data.rules.selection import merge_stated_rules, read_directory_rules
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER, list_batch_numbers
-from mtfed.data.store.facts import add_missing_columns
+from mtfed.data.store.versions import VERSIONS_COLUMN
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 
+_IGNORED_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds", "status", VERSIONS_COLUMN)
 _CURRENT_READING_ADVICE = (
     "For the current reading, export the version again, or score with --rules FILE from "
     "`mtfed data prepare DIRECTORY --output FILE`"
@@ -32,19 +37,25 @@ def state_site_rules(directory: Path, rules_path: Path, policy: ReadPolicy) -> N
     write_rules(rules_path, replace(stored, stated=replace(stored.stated, **codes)))
 
 
-def add_previous_reading(directory: Path, rules: DataRules) -> DataRules:
+def add_previous_reading(
+    directory: Path, rules: DataRules, features: Sequence[FeatureSpec], *, uses_last_events: bool
+) -> DataRules:
     """Return the rules that give an export of release 0.4.3 its scores, or raise `DataError` if none do."""
-    reader = MedsReader(directory, rules=rules)
     prefix = f"the export is from a release up to 0.4.3, and its scores for {directory} would change:"
-    if _has_ignored_facts(reader):
+    rules = _add_code_readings(directory, rules, prefix)
+    if _has_ignored_facts(MedsReader(directory, rules=rules), features, uses_last_events):
         raise DataError(
             f"{prefix} that release ignored the events' result times and statuses. For its scores, list "
-            f"those columns under ignored_columns in {RULES_FILE} before they are imported or migrated. "
-            f"{_CURRENT_READING_ADVICE}"
+            f"another tool's columns under ignored_columns in {RULES_FILE}, or import the events without "
+            f"those columns. {_CURRENT_READING_ADVICE}"
         )
+    return rules
+
+
+def _add_code_readings(directory: Path, rules: DataRules, prefix: str) -> DataRules:
     if MIGRATED_BATCH_NUMBER in list_batch_numbers(directory):
         return rules  # The migration has stored each code's reading.
-    decisions, mixed_codes = _classify_codes(reader)
+    decisions, mixed_codes = _classify_codes(MedsReader(directory, rules=rules))
     if rules.stated.midnight:
         decisions, mixed_codes = StatedRules(timed_codes=decisions.timed_codes), []
     if undecided_codes := sorted(set(mixed_codes) - {*rules.stated.date_codes, *rules.stated.time_codes}):
@@ -70,13 +81,23 @@ def _classify_codes(reader: MedsReader) -> tuple[StatedRules, list[str]]:
     return decisions, mixed_codes
 
 
-def _has_ignored_facts(reader: MedsReader) -> bool:
-    """Decide whether a result time delays an event, or a status excludes one."""
+def _has_ignored_facts(reader: MedsReader, features: Sequence[FeatureSpec], uses_last_events: bool) -> bool:
+    """Decide whether a result time delays an event of `features`, or a status excludes one.
+
+    With `uses_last_events`, a subject's last event of any code gives its prediction time.
+    """
+    rules, time = ReadRules(reader.rules, reader.mapping, features), pl.col("time")
+    is_used = pl.col("code_index").is_not_null()
+    if uses_last_events:
+        is_used |= time == time.filter(~is_maximum_date(time)).max().over("subject_id")
     for frame in reader.iterate_stored_events():
-        events = add_missing_columns(frame, STORED_SCHEMA)
-        is_delayed = (events["known_time"] > events["time"]).fill_null(events["known_time"].is_not_null())
-        if is_delayed.any() or remove_excluded_rows(events, reader.rules).height < events.height:
-            return True
+        if any(frame[name].count() for name in _IGNORED_COLUMNS if name in frame):
+            current, previous = (
+                normalize_events(events, rules).filter(is_used)
+                for events in (frame, frame.drop(_IGNORED_COLUMNS, strict=False))
+            )
+            if not current.equals(previous):
+                return True
     return False
 
 

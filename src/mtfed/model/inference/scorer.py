@@ -75,7 +75,8 @@ class Scorer:
         features, rules = self._export.definition.features, self._export.rules or DataRules()
         mapping, modifier_columns = CodeMapping.from_records(rules.mapping), [MODIFIER_COLUMN]
         if directory := self._data_directory and resolve_directory(self._data_directory):
-            reader = open_reader(directory, UNRESTRICTED, select_directory_rules(self._export, directory))
+            model_rules = select_directory_rules(self._export, directory)
+            reader = open_reader(directory, UNRESTRICTED, model_rules, features)
             rules, mapping, modifier_columns = reader.rules, reader.mapping, reader.modifier_columns
         patient_reader = PatientReader(features, rules, mapping, modifier_columns)
         return patient_reader, InputChecker(features, mapping), PatientImporter(rules, directory)

@@ -55,7 +55,8 @@ def monitor_model(
     settings = {name: tasks[task] for name, task in task_names.items()}
     label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
     check_thresholds(thresholds, [name for name in settings if name not in label_stds])
-    reader = open_reader(resolve_directory(configuration.data_directory), UNRESTRICTED, export.rules)
+    directory = resolve_directory(configuration.data_directory)
+    reader = open_reader(directory, UNRESTRICTED, export.rules, export.definition.features)
     end_time = end_time or find_last_time(reader)
     inputs = compare_inputs(reader, export.definition.features, end_time, window)
     findings, changes = list(_describe_input_changes(inputs)), {}
