@@ -12,10 +12,9 @@
 **Cause.** Without a `result_id`, the time was taken for a key, although two results can share it.
 
 The question is skipped where the export shows a correction: by two identifiers, two result times or a status, or because it repeats an
-earlier row of the stored result's subject and import, and so would repeat that result too. `--dated-results replace` states that an export
-has all results of a date, and so also answers it. A row without a time has no second result. The first version also asked about a heart rate of 80 after
-800, which an earlier bug's case corrects without an option. A tenth of a value that exceeds five times the subject's 10 or more others is
-now a correction, unless its unit is that of an amount. That is strong evidence, and no proof.
+earlier result of the stored one's subject, code and import, and so would repeat that result too. `--dated-results replace` states that an export
+has all results of a date, and so also answers it. A row without a time has no second result. Two wider guesses were
+[removed again](answer-overruled-by-guesses.md).
 
 Keeping both rows and warning was rejected: a corrected 50 would stay in the maximum channel. A refusal confirms nothing, and after
 `replace` the earlier row stays in the batch's `replaced/`.

@@ -325,7 +325,9 @@ def test_a_dated_label_is_corrected_after_the_offset_has_changed(append_rows, di
 def test_a_real_result_at_midnight_is_corrected(append_rows, directory):
     lines = (f"1,2024-01-02 {hour:02}:00,HR,{75 if hour else 800}\n" for hour in range(24))
     append_rows("".join(lines), changed_results=None)
-    append_rows("1,2024-01-02 00:00,HR,80", changed_results=None)
+    with pytest.raises(DataError, match="--changed-results replace"):
+        append_rows("1,2024-01-02 00:00,HR,80", changed_results=None)
+    append_rows("1,2024-01-02 00:00,HR,80", changed_results="replace")
     assert read_values(directory) == [(1, 75)] * 23 + [(1, 80)]
 
 
@@ -751,8 +753,50 @@ def test_a_missed_export_does_not_undo_a_file_of_only_corrections(directory):
     with pytest.raises(DataError, match="--export-order older"):
         append_export(directory, rows + "1,2024-01-02 08:00,K,4,\n", 2000)
     append_export(directory, "1,2024-01-03 08:00,K,60,\n", 5000)
-    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000, export_order="newer")
+    rows = "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n"
+    with pytest.raises(DataError, match=r"modification time is earlier .* --export-order newer"):
+        append_export(directory, rows, 4000)
+    assert read_values(directory) == [(1, 3), (1, 5), (1, 60)]
+    append_export(directory, rows, 4000, export_order="newer")
     assert read_values(directory) == [(1, 3), (1, 5), (1, 6), (1, 7)]
+
+
+def append_dated_export(directory, modification_time, events, labels, **options):
+    paths = [directory.with_name(name) for name in ("events.csv", "death.csv")]
+    for path, text in zip(
+        paths, (HEADER + events, "subject_id,prediction_time,label\n" + labels), strict=True
+    ):
+        path.write_text(text)
+        os.utime(path, (modification_time, modification_time))
+    options = ImportOptions(is_append=True, changed_results="replace", **options)
+    import_csv(paths[:1], directory, labels=[LabelSource(paths[1])], options=options)
+
+
+@pytest.mark.parametrize("events", ["", "2,2024-01-08 09:00,K,4,\n"])
+def test_a_missed_export_with_a_later_prediction_time_undoes_no_correction(directory, events):
+    append_dated_export(directory, 2000, "1,2024-01-09 09:00,K,4,\n", "1,2024-01-01 08:00,1\n")
+    with pytest.raises(DataError, match="--export-order older"):
+        append_dated_export(directory, 1000, events, "1,2024-01-01 08:00,0\n2,2024-01-07 08:00,0\n")
+    assert read_labels(directory) == [(1, 1)]
+
+
+@pytest.mark.parametrize("date_order", [None, "day-first"])
+def test_a_missed_export_with_day_first_dates_undoes_no_correction(directory, date_order):
+    events = "1,31.05.2024 08:00,K,5,\n1,01.06.2024 08:00,K,4,\n"
+    append_dated_export(directory, 2000, events, "", date_order=date_order)
+    with pytest.raises(DataError, match="--export-order older"):
+        events = "1,31.05.2024 08:00,K,50,\n1,31.05.2024 22:00,K,3,\n"
+        append_dated_export(directory, 1000, events, "", date_order=date_order)
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_missed_export_does_not_undo_a_file_of_only_corrected_labels(directory):
+    append_dated_export(directory, 1000, "1,2024-01-01 07:00,K,4,\n", "1,2024-01-01 08:00,0\n")
+    append_dated_export(directory, 3000, "", "1,2024-01-01 08:00,1\n")
+    with pytest.raises(DataError, match="--export-order older"):
+        labels = "1,2024-01-01 08:00,0\n2,2024-01-02 08:00,0\n"
+        append_dated_export(directory, 2000, "2,2024-01-02 07:00,K,4,\n", labels)
+    assert read_labels(directory) == [(1, 1)]
 
 
 def test_a_dated_correction_replaces_another_tools_summer_midnight_in_utc(append_rows, directory):

@@ -302,8 +302,8 @@ def test_a_large_value_may_be_one_of_two_results(import_files, stored, unit):
 
 def test_an_overlapping_export_corrects_a_result_without_a_question(import_files, directory):
     for value in (50, 5):
-        import_files(["1,2024-01-01 08:00,NA,140", f"1,2024-01-01 09:00,K,{value}"])
-    assert read_values(directory) == [140, 5]
+        import_files(["1,2024-01-01 08:00,K,4", f"1,2024-01-01 09:00,K,{value}"])
+    assert read_values(directory) == [4, 5]
 
 
 def test_a_complete_export_is_not_stored_a_second_time(import_files, directory):

@@ -83,6 +83,11 @@ class ImportHistory:
         indexes = [index for index, source in sources if has_unrecorded_options(source, self.batches)]
         return pl.col("source_index").is_in(indexes)
 
+    def has_recorded_answer(self) -> bool:
+        """Whether `batch` was imported with `changed_results`, and has not only got it for a replay."""
+        record = next((item for item in self.batches if item.number == self.batch.number), self.batch)
+        return record.changed_results is not None
+
     def has_same_columns(self, pairs: pl.DataFrame) -> pl.Series:
         """Mark the `pairs` of `_ORIGIN_SCHEMA` whose two files were read with the same column roles."""
         origins = pairs.select(_ORIGIN_SCHEMA.names()).unique()

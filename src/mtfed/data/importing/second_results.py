@@ -7,7 +7,6 @@ from mtfed.data.store.statuses import is_correction_status, is_preliminary_statu
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.protocol.errors import DataError
 
-_MINIMUM_SERIES_LENGTH = 10
 _IS_OTHER_RESULT = pl.col("has_value") & ~pl.any_horizontal("is_excluded", "is_equal", "is_dated", "is_birth")
 
 
@@ -31,13 +30,9 @@ def select_second_results(
     answer = batch.changed_results or ("replace" if batch.dated_results == "replace" else None)
     if answer == "replace" or not changes.height:
         return links.select(key).clear()
-    # An export that repeats an earlier row of a stored result's import would also repeat that result.
-    repeated = old.filter("is_repeated")
-    first_times = repeated.group_by("subject_id", "batch").agg(first_time=pl.min("instant"))
-    results = old.filter(_IS_OTHER_RESULT).join(
-        first_times, ["subject_id", "batch"], "left", nulls_equal=True
-    )
-    results = results.remove(pl.col("first_time") < pl.col("instant")).join(repeated, "group", "anti")
+    results = old.filter(_IS_OTHER_RESULT)
+    if not history.has_recorded_answer():
+        results = _remove_overlapped_results(results, old.filter("is_repeated"))
     stored, added = (
         table.group_by("group", "has_number").agg(
             pl.min("code", "source_line", "value"),
@@ -58,25 +53,17 @@ def select_second_results(
         .remove(pl.col("count_old") == 1, pl.col("count") == 1, pl.col("value") == pl.col("value_old"))
         .remove(is_version & (pl.col("count_old") <= pl.col("count")))
     )
-    conflicts = _remove_entry_errors(conflicts, old)
     if conflicts.height and not answer:
         raise DataError(format_result_question(history, conflicts, "time"))
     return conflicts.select(key).unique()
 
 
-def _remove_entry_errors(conflicts: pl.DataFrame, old: pl.DataFrame) -> pl.DataFrame:
-    """A stored value with a misplaced decimal mark is no result: 800 among heart rates of 75, before 80.
+def _remove_overlapped_results(results: pl.DataFrame, repeated: pl.DataFrame) -> pl.DataFrame:
+    """An export that repeats an earlier result of one code and import would also repeat a stored result.
 
-    It must exceed five times all others of its series. An amount, whose unit has no `/`, may do that.
+    A row of another code, such as an open visit, is also repeated by an export of only changes.
     """
-    value, key = pl.col("value"), ["subject_id", "code"]
-    candidates = conflicts.filter(pl.col("value_old") == 10 * value, count=1, count_old=1)
-    rows = old.join(candidates, "group", "semi").filter(pl.col("unit").fill_null("/").str.contains("/"))
-    others = rows.select(*key, "group", stored_value=value).join(old.drop_nulls("value"), key)
-    errors = (
-        others.remove(pl.col("group") == pl.col("group_right"))
-        .group_by("group")
-        .agg(is_error=(pl.len() >= _MINIMUM_SERIES_LENGTH) & (pl.col("stored_value") > 5 * value).all())
-    )
-    corrections = candidates.join(errors.filter("is_error"), "group", "semi")
-    return conflicts.join(corrections, ["group", "group_new"], "anti")
+    key = ["subject_id", "code", "batch"]
+    first_times = repeated.group_by(key).agg(first_time=pl.min("instant"))
+    results = results.join(first_times, key, "left", nulls_equal=True)
+    return results.remove(pl.col("first_time") < pl.col("instant")).join(repeated, "group", "anti")
