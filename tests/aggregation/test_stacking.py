@@ -60,6 +60,7 @@ def fit_coefficients(task, outputs, labels, *, seed=0, noise_ratio=NOISE_RATIO, 
             noise_ratio=noise_ratio,
             subject_counts=(len(labels), 0),
             weight=1.0,
+            is_last=state.round_count + 1 == ROUND_COUNT,
             **options,
         )
     return state.coefficients

@@ -32,7 +32,7 @@ def compute_budget_share(plan: RoundPlan, site_directive: TrainingDirective) -> 
         ]
         weights += [_FINISHING_WEIGHT] * ROUND_COUNT
     elif states := site_directive.finishing_states.values():
-        weights += [_FINISHING_WEIGHT] * (ROUND_COUNT - min(state.round_count for state in states))
+        weights += [_FINISHING_WEIGHT] * max(ROUND_COUNT - min(state.round_count for state in states), 1)
     if directive.state.incumbent or not weights:
         weights.append(_COMPARISON_WEIGHT)
     return weights[0] / math.fsum(weights)

@@ -1,6 +1,7 @@
 """The rounds after a cycle's training, which fit each head's scale and bias. The encoder stays as it is.
 
 A task needs `stacking.ROUND_COUNT` rounds with its quorum. Only the last of them changes its head.
+It gets more rounds if they can make up for a site's short absence.
 """
 
 import math
@@ -13,7 +14,7 @@ from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
 from mtfed.codec.outputs import join_heads, join_paths, split_model
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive
-from mtfed.learning.fits import complete_fit, record_finishing_round
+from mtfed.learning.fits import complete_fit, count_site_subjects, lacks_sites, record_finishing_round
 from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.linear_algebra import sum_rows
@@ -21,6 +22,7 @@ from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, RESIDUAL_ROW
 from mtfed.learning.stacking import (
     FIELDS,
     ROUND_COUNT,
+    TRANSIENT_ROUND_COUNT,
     advance_finishing,
     compute_output_deviation,
     start_finishing,
@@ -37,6 +39,10 @@ from mtfed.tasks import create_task_type, split_tasks
 
 _MAXIMUM_ROUND_COUNT = 2 * ROUND_COUNT
 """The phase waits this long for a task that has missed some of its rounds."""
+_EXTENDED_ROUND_COUNT = 12
+"""The phase's length at most, if a task has more than `ROUND_COUNT` rounds. A site can miss three of them."""
+_MINIMUM_EXTENDED_WEIGHT = 0.41
+"""Rounds with a lower mean weight lack over a fifth of the subjects, and are not extended."""
 _BUDGET_WEIGHT_FACTOR = 1.4
 """`budget_weight_limit` over the share of subjects without a budget. No site then exceeds this multiple of
 its share in the bias, even if all other sites with a budget keep their low weight."""
@@ -53,8 +59,12 @@ class FinishingPhase:
         tasks = [
             task for task in sorted(trained_tasks) if state.has_head(task) and not state.is_finished(task)
         ]
-        is_waiting = any(state.get_finishing(task) for task in tasks)
-        if directive.cycle.finishing_round_count >= (_MAXIMUM_ROUND_COUNT if is_waiting else ROUND_COUNT):
+        limits = [
+            _MAXIMUM_ROUND_COUNT if finishing.round_count < ROUND_COUNT else _EXTENDED_ROUND_COUNT
+            for task in tasks
+            if (finishing := state.get_finishing(task))
+        ]
+        if directive.cycle.finishing_round_count >= max(limits, default=ROUND_COUNT):
             return None
         return replace(directive, extra_fields=dict.fromkeys(tasks, FIELDS))
 
@@ -102,8 +112,13 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         sealed.member_counts[task][site_id] for site_id in site_ids if not noisy_counts[site_id]
     )
     weight = (delivered_share * delivered_share) * (delivered_share * delivered_share)
+    fit, previous = directive.state.get_record(task).fit, _get_finishing(plan, output)
+    assert fit is not None, f"task {task} has had no training round"
+    is_last = previous.round_count + 1 >= ROUND_COUNT and not _needs_extension(
+        sealed, task, fit, previous, weight=weight
+    )
     state = advance_finishing(
-        _get_finishing(plan, output),
+        previous,
         sealed.sums.records[output],
         task_type=create_task_type(plan.settings.tasks[task]),
         head=directive.state.get_task(output),
@@ -113,11 +128,10 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
         subject_counts=(exact_count, sum(noisy_counts.values())),
         weight=weight,
+        is_last=is_last,
     )
-    fit = directive.state.get_record(task).fit
-    assert fit is not None, f"task {task} has had no training round"
     fit = record_finishing_round(fit, site_ids, gain=weight / state.weight_sum)
-    if state.round_count == ROUND_COUNT:
+    if is_last:
         return replace(state, means=(), is_complete=True), complete_fit(fit, directive.state)
     # The head's own bias is better only if its last steps had subjects that these rounds lack.
     count = sum(count for site, count in sealed.member_counts[task].items() if site in fit.site_fractions)
@@ -128,6 +142,27 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
     odds = (absence * absence) * (absence * absence)
     weight_limit = min(_BUDGET_WEIGHT_FACTOR * exact_count / (exact_count + sum(noisy_counts.values())), 1.0)
     return replace(state, kept_error_fraction=odds / (1 + odds), budget_weight_limit=weight_limit), fit
+
+
+def _needs_extension(
+    sealed: SealedRound, task: str, fit: HeadFit, previous: FinishingState, *, weight: float
+) -> bool:
+    """Return whether the head would lack sites after this round, and the phase's remaining ones can add them.
+
+    Another cycle costs more, and can have another absence. See journal/short-absences-kept-heads-stale.md.
+    """
+    directive, counts = get_directive(sealed.plan), count_site_subjects(sealed, task)
+    weight_sum = previous.weight_sum + weight
+    averaged_count = previous.round_count + 2 - TRANSIENT_ROUND_COUNT
+    # A privacy budget ends with `ROUND_COUNT` rounds, so later ones would lack its site.
+    has_budget = any(task in noisy_counts for noisy_counts in sealed.plan.noisy_counts.values())
+    if has_budget or weight_sum < _MINIMUM_EXTENDED_WEIGHT * averaged_count:
+        return False
+    fit = record_finishing_round(fit, sealed.task_sites[task], gain=weight / weight_sum)
+    fit = complete_fit(fit, directive.state)
+    remaining_count = _EXTENDED_ROUND_COUNT - directive.cycle.finishing_round_count - 1
+    best_fit = record_finishing_round(fit, counts, gain=remaining_count / (averaged_count + remaining_count))
+    return lacks_sites(fit, counts) and not lacks_sites(best_fit, counts)
 
 
 def _has_sums(directive: Directive, output: str) -> bool:

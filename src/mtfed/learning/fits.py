@@ -29,11 +29,10 @@ _MAXIMUM_LAG = 0.1
 def list_mismatches(model: LearnerState | Incumbent, sealed: SealedRound, task: str) -> tuple[Mismatch, ...]:
     """Return what the head of `task` in `model`, after the round `sealed`, was not fitted to."""
     fit = model.tasks.get(task, TaskRecord()).fit
-    unfitted_share = math.fsum(compute_unfitted_shares(fit, count_site_subjects(sealed, task)).values())
     conditions: dict[Mismatch, bool] = {
         "encoder": not follows_encoder(model, task),
         "definition": task in list_redefined_tasks(model, {task: sealed.plan.settings.tasks[task]}),
-        "sites": unfitted_share > MAXIMUM_UNFITTED_SHARE,
+        "sites": lacks_sites(fit, count_site_subjects(sealed, task)),
     }
     return tuple(mismatch for mismatch, is_present in conditions.items() if is_present)
 
@@ -78,6 +77,11 @@ def count_site_subjects(sealed: SealedRound, task: str) -> dict[str, int]:
         site_id: max(count, noisy_counts.get(site_id, {}).get(task, 0))
         for site_id, count in sealed.member_counts.get(task, sealed.subject_counts[task]).items()
     }
+
+
+def lacks_sites(fit: HeadFit | None, subject_counts: Mapping[str, int]) -> bool:
+    """Return whether a finished head has a `sites` mismatch."""
+    return math.fsum(compute_unfitted_shares(fit, subject_counts).values()) > MAXIMUM_UNFITTED_SHARE
 
 
 def compute_unfitted_shares(fit: HeadFit | None, subject_counts: Mapping[str, int]) -> dict[str, float]:

@@ -56,7 +56,7 @@ rows, and its rows if it is a validation subject."""
 MEAN_BOUND = 1.5
 LENDER_WEIGHTS = np.array([1.0, 0.25])
 
-_TRANSIENT_ROUND_COUNT = 2
+TRANSIENT_ROUND_COUNT = 2
 """The running means start with the last of these rounds. The earlier ones have provisional units."""
 _PATH_LIMITS = {False: 3.0, True: 10.0}
 """By `is_continuous`, in standard deviations of the path's output. A long stay's counts can be extreme."""
@@ -251,6 +251,7 @@ def advance_finishing(
     noise_ratio: float,
     subject_counts: tuple[int, int],
     weight: float,
+    is_last: bool,
 ) -> FinishingState:
     """Return the state after a round, which has `weight` in the running means.
 
@@ -258,7 +259,7 @@ def advance_finishing(
     round's subjects without and with a privacy budget.
     """
     values, weight_sum = _measure_round(state, sums, noise_ratio).values, weight
-    if state.round_count >= _TRANSIENT_ROUND_COUNT:
+    if state.round_count >= TRANSIENT_ROUND_COUNT:
         weight_sum += state.weight_sum
         values = np.array(state.means) + weight / weight_sum * (values - np.array(state.means))
     values = values.clip(-_MAXIMUM_VALUE, _MAXIMUM_VALUE)
@@ -300,7 +301,7 @@ def advance_finishing(
         previous = multiply_arrays(factor.T, np.array(state.coefficients))[1:]
         scales = previous + (scales - previous) / max(max(scales - previous) / _MAXIMUM_SCALE_STEP, 1)
         fold_scale = min(fold_scale, factor[1, 1] * state.fold_coefficients[1] + _MAXIMUM_SCALE_STEP)
-    if state.round_count + 1 == ROUND_COUNT and evidence < MINIMUM_EVIDENCE:
+    if is_last and evidence < MINIMUM_EVIDENCE:
         scales = np.zeros(2)
 
     # The first standardized coefficient is the mean output, which the scales leave as it is.
@@ -327,7 +328,7 @@ def advance_finishing(
         means=tuple(values.tolist()),
         evidence=min(evidence, _MAXIMUM_VALUE),
     )
-    if state.path_limit and state.round_count <= _TRANSIENT_ROUND_COUNT:
+    if state.path_limit and state.round_count <= TRANSIENT_ROUND_COUNT:
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
     return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
