@@ -24,3 +24,6 @@ measured). A task that loses its quorum for the rest of these rounds is outdated
 five rounds. Or the rounds lack over a fifth of the subjects on average, which keeps the behavior that `test_a_head_is_finished_only_by_rounds_with_its_quorum` requires of a large outage.
 
 **Test.** `tests/learning/test_short_absences.py`. `test_longer_absences_of_equal_sites_do_not_keep_a_head_stale` is an expected failure.
+
+Also open: a discarded challenger that ties leaves a `sites` mark, because equal losses do not show an equal calibration, so another cycle follows.
+`test_a_comparison_also_confirms_the_head_that_only_lacked_the_absent_sites` in `tests/aggregation/test_schedule.py` is an expected failure. No fix was tried.

@@ -570,6 +570,21 @@ def test_an_outdated_head_stays_stale_until_a_comparison_finds_it_as_good_as_its
     assert federation.manifest.heads["rare"].state == ("converged" if is_confirmed else "stale")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a comparison clears no `sites` mismatch")
+def test_a_comparison_also_confirms_the_head_that_only_lacked_the_absent_sites(monkeypatch):
+    """The absent sites have labels of both tasks."""
+    paired_gain = PairedGain(value=0, standard_error=0.005)
+    monkeypatch.setattr("mtfed.learning.challenger.estimate_gain", lambda *_, **__: paired_gain)
+    monkeypatch.setattr("mtfed.learning.challenger.prefers_challenger", lambda *_, **__: False)
+    federation = ValidatingFederation()
+    federation.run_rounds(2)
+    federation.finish_cycle(site_ids=SITE_IDS[3:])
+    while not read_state(federation.manifest).cycle.outcome:
+        assert federation.manifest.heads["rare"].state == "stale"
+        federation.run_rounds(1)
+    assert federation.run_rounds(5) == [] and federation.manifest.heads["rare"].is_converged
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_outages_and_commands_keep_the_audits_invariants_and_end_converged(seed):
     federation, generator = ValidatingFederation(), np.random.default_rng(seed)
