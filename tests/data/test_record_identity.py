@@ -1,12 +1,18 @@
 """Which OMOP rows and FHIR resources of two exports are one record."""
 
+import tarfile
+
+import polars as pl
 import pytest
 
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
+from mtfed.data.importing.undo import undo_batch
+from mtfed.data.sources.standard.codes import FEMALE, MALE
 from mtfed.protocol.errors import DataError
 from tests.data.samples import list_events
 from tests.data.test_fhir import create_observation
+from tests.formats.feature_sample import FEATURE_SAMPLE_DIRECTORY
 from tests.support.exports import write_fhir_export
 
 OMOP_HEADERS = {
@@ -16,9 +22,12 @@ OMOP_HEADERS = {
     "condition_type_concept_id,visit_occurrence_id\n",
     "drug_exposure": "drug_exposure_id,person_id,drug_concept_id,drug_exposure_start_date\n",
     "measurement": "measurement_id,person_id,measurement_concept_id,measurement_date,value_as_number\n",
+    "visit_detail": "visit_detail_id,person_id,visit_detail_concept_id,visit_detail_start_date,"
+    "visit_detail_end_date\n",
     "person": "person_id,year_of_birth,gender_concept_id\n",
 }
 SHORT_STAY, FATAL_STAY = "7,1,9201,2024-05-01,2024-05-01,0\n", "8,1,9201,2024-05-01,2024-05-09,4216643\n"
+RENUMBERED_STAYS = "8" + SHORT_STAY[1:] + "9" + FATAL_STAY[1:]
 
 
 @pytest.fixture
@@ -122,3 +131,75 @@ def test_an_update_time_does_not_outrank_a_version_id_in_one_file(append_export,
     first = create_observation(meta={"versionId": "1", "lastUpdated": "2024-05-01T18:00:00+08:00"})
     append_export([first, create_observation(meta={"versionId": "2"}, valueQuantity={"value": 3})])
     assert [value for *_, value in list_events(directory)] == [3]
+
+
+@pytest.mark.parametrize("lines", [SHORT_STAY, FATAL_STAY, FATAL_STAY + SHORT_STAY, RENUMBERED_STAYS])
+def test_a_repeated_stay_removes_no_event_of_another_stay_of_its_day(append_export, directory, lines):
+    append_export({"visit_occurrence": SHORT_STAY + FATAL_STAY})
+    expected = list_events(directory)
+    append_export({"visit_occurrence": lines})
+    assert list_events(directory) == expected
+
+
+@pytest.mark.parametrize("lines", [FATAL_STAY + SHORT_STAY, "7" + FATAL_STAY[1:] + "6" + SHORT_STAY[1:]])
+def test_a_diagnosis_waits_for_its_own_stay_if_another_started_on_that_day(append_export, directory, lines):
+    append_export({"visit_occurrence": SHORT_STAY})
+    diagnosis = f"1,1,320128,2024-05-01,32821,{lines[0]}\n"
+    append_export({"visit_occurrence": lines, "condition_occurrence": diagnosis})
+    assert list_days(directory, "OMOP//320128") == [9]
+    assert list_days(directory, "HOSPITAL_ADMISSION") == [1, 1]
+    assert list_days(directory, "HOSPITAL_DISCHARGE") == [1, 9]
+    assert not any("\t" in key for key in pl.read_parquet(directory / "data")["result_id"].drop_nulls())
+
+
+def test_each_version_of_a_stay_leaves_the_other_stay_of_its_day(append_export, directory):
+    diagnoses = "1,1,201826,2024-05-01,32821,7\n2,1,320128,2024-05-01,32821,8\n"
+    open_stay = "8,1,9201,2024-05-01,,0\n"
+    append_export({"visit_occurrence": SHORT_STAY + open_stay, "condition_occurrence": diagnoses})
+    for day, disposition in ((9, 4216643), (1, 4216643), (5, 0)):
+        append_export({"visit_occurrence": f"8,1,9201,2024-05-01,2024-05-0{day},{disposition}\n"})
+        append_export({"visit_occurrence": SHORT_STAY, "person": f"{day},1950,8507\n"})
+        assert list_days(directory, "HOSPITAL_DISCHARGE") == [1, day]
+        assert list_days(directory, "HOSPITAL_DISCHARGE//DIED") == [day] * bool(disposition)
+        assert list_days(directory, "OMOP//201826") + list_days(directory, "OMOP//320128") == [1, day]
+    undo_batch(directory)
+    undo_batch(directory)
+    assert list_days(directory, "HOSPITAL_DISCHARGE") == [1, 1]
+
+
+@pytest.mark.parametrize(("answer", "expected_days"), [("add", [1, 9]), ("replace", [1])])
+def test_the_answer_decides_on_another_stay_of_a_stored_date(append_export, directory, answer, expected_days):
+    append_export({"visit_occurrence": FATAL_STAY})
+    with pytest.raises(DataError, match="stored for that subject and date"):
+        append_export({"visit_occurrence": SHORT_STAY})
+    append_export({"visit_occurrence": SHORT_STAY}, changed_results=answer)
+    assert list_days(directory, "HOSPITAL_DISCHARGE") == expected_days
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row of visit_detail has no encounter_id")
+def test_a_repeated_icu_stay_removes_no_event_of_another_one_of_its_day(append_export, directory):
+    short_stay = "1,1,32037,2024-05-01,2024-05-01\n"
+    append_export({"visit_detail": f"{short_stay}2,1,32037,2024-05-01,2024-05-09\n"})
+    append_export({"visit_detail": short_stay})
+    assert list_days(directory, "ICU_DISCHARGE") == [1, 9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals the stored visit, numbered anew")
+def test_an_export_of_changes_adds_a_second_visit_with_the_same_dates(append_export, directory):
+    for number in (7, 8):
+        visit = f"{number},1,9202,2024-05-01,2024-05-01,0\n"
+        append_export({"visit_occurrence": visit}, changed_results="add")
+    assert list_days(directory, "OUTPATIENT_VISIT") == [1, 1]
+
+
+def test_a_person_corrects_the_sex_that_an_earlier_release_stored(append_export, tmp_path):
+    with tarfile.open(FEATURE_SAMPLE_DIRECTORY / "0.5.0.tar.xz") as archive:
+        members = [member for member in archive if member.name.startswith("./omop/")]
+        archive.extractall(tmp_path, members, filter="data")
+    directory = (tmp_path / "omop").rename(tmp_path / "meds")
+    females, males = ([event[0] for event in list_events(directory, code)] for code in (FEMALE, MALE))
+    append_export({"person": f"{females[0]},,8507\n{males[0]},,8507\n"})
+    assert sorted(event[0] for event in list_events(directory, FEMALE)) == sorted(females[1:])
+    assert sorted(event[0] for event in list_events(directory, MALE)) == sorted([females[0], *males])
+    undo_batch(directory)
+    assert sorted(event[0] for event in list_events(directory, FEMALE)) == sorted(females)

@@ -36,8 +36,8 @@ def has_generated_id() -> pl.Expr:
 
 
 def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:
-    """Apply the times of an import's reports, and clear each `ENCOUNTER_ID` that no rule needs."""
-    rows = rows.with_columns(pl.when(_IS_BOUNDARY | _RULE.is_not_null()).then(_ID))
+    """Apply the times of the reports, and clear each `ENCOUNTER_ID` that no encounter or rule needs."""
+    rows = rows.with_columns(pl.when(IS_ENCOUNTER_EVENT | _RULE.is_not_null()).then(_ID))
     if not (reports := rows.filter(code=REPORT_CODE)).height:
         return rows
     key = ["subject_id", "result_id"]
@@ -51,7 +51,7 @@ def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:
 
 def complete_earlier_rows(stored: pl.DataFrame) -> pl.DataFrame:
     """Release 0.5.0 stored neither the rule of a billing record, nor the exported time of a moved one."""
-    is_earlier = _ID.is_not_null() & _RULE.is_null() & ~_IS_BOUNDARY
+    is_earlier = _ID.is_not_null() & _RULE.is_null() & ~IS_ENCOUNTER_EVENT
     if not (stored[ENCOUNTER_ID].count() and stored.select(is_earlier.any()).item()):
         return stored
     end_time = pl.when(_CODE.is_in(_END_CODES)).then(_TIME).max().over(_KEY)

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.importing import encounters, source_records
+from mtfed.data.importing import encounters, source_records, visit_keys
 from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.event_merge import EventMerger
@@ -133,7 +133,7 @@ class EventImporter:
         self, stored: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory, survey: Survey | None = None
     ) -> tuple[pl.Series, pl.DataFrame]:
         """Return the indexes of the replaced `stored` rows, and the rows to add."""
-        kept = stored.with_row_index("stored_index")
+        kept, rows = visit_keys.add_suffixes(stored.with_row_index("stored_index"), rows, history)
         removed = kept.clear()
         if history.batch.source_format != "table":
             removed, rows = source_records.replace_records(kept, rows, self._describer.rules.stated, history)
@@ -146,6 +146,7 @@ class EventImporter:
         if moved_indexes.len():
             moved = kept.filter(_is_in(moved_indexes)).remove(_is_in(indexes)).drop("stored_index")
             added = pl.concat([added, _adopt_rows(moved, history.batch.number)], how="diagonal_relaxed")
+        added = visit_keys.remove_suffixes(added)
         return pl.concat([removed["stored_index"], moved_indexes, indexes]).unique().sort(), added
 
     def _list_affected_subjects(

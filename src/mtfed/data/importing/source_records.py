@@ -16,6 +16,7 @@ from mtfed.data.importing.encounters import (
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.importing.second_results import format_result_question
 from mtfed.data.rules.records import StatedRules
+from mtfed.data.sources.standard.codes import FEMALE, MALE
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER
 from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, EVENT_FACTS, RECORD_ID, RECORD_VERSION
 from mtfed.data.store.statuses import RETRACTED_STATUS, list_excluded_statuses
@@ -103,7 +104,7 @@ def replace_records(
     """
     exported = restore_exported_rows(stored)
     old = exported.filter(_IS_RECORD).join(rows.filter(_IS_RECORD), _KEY, "semi")
-    indexes = [_select_renamed_rows(exported, rows, history)]
+    indexes = [_select_renamed_rows(exported, rows, history), _select_unkeyed_genders(stored, rows, history)]
     if old.height:
         rows, outdated_rows = _split_outdated_versions(old, rows)
         new = rows.filter(_IS_RECORD)
@@ -219,6 +220,17 @@ def _select_changed_rows(old: pl.DataFrame, new: pl.DataFrame, stated: StatedRul
         | (IS_ENCOUNTER_EVENT & is_changed("known_time"))
         | (is_billed & (is_changed(ENCOUNTER_ID) | is_changed(ENCOUNTER_RULE) | is_changed("time")))
     )["stored_index"]
+
+
+def _select_unkeyed_genders(stored: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory) -> pl.Series:
+    """Select each sex that an OMOP person corrects, and that release 0.5.0 stored without a `result_id`."""
+    numbers = [batch.number for batch in history.batches if batch.format_version == 1]
+    if history.batch.source_format != "omop" or not numbers:
+        return stored["stored_index"].clear()
+    is_gender = pl.col("code").is_in([FEMALE, MALE]) & pl.col("time").is_null()
+    old = stored.filter(is_gender, pl.col("result_id").is_null(), pl.col("batch").is_in(numbers))
+    new = rows.filter(is_gender)
+    return old.join(new, "subject_id", "semi").join(new, ["subject_id", "code"], "anti")["stored_index"]
 
 
 def _describe_rows(rows: pl.DataFrame) -> pl.DataFrame:
