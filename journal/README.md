@@ -422,6 +422,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The server kept rules that the site no longer had](served-former-rules.md)
 - [One record of what is served](served-model.md)
 - [Heads were adapted to labels that the version does not predict](served-other-labels.md)
+- [A corrected std stopped the approved version](served-corrected-std.md)
+- [A migrated version got values in the former unit](served-former-unit.md)
+- [A factor for a coming migration changed the approved version's answers](served-premature-factor.md)
+- [A line for a coming rename removed a code from the approved version](served-premature-rename.md)
+- [A thousands separator refused a request](served-thousands-separator.md)
 - [A unit migration changed the approved version's answers](served-unit-migration.md)
 - [The server retained every result text](server-retained-texts.md)
 - [Several weak tasks ended further below a constant than one](several-weak-tasks.md)

@@ -9,7 +9,12 @@ from mtfed.data.rules.mapping import CodeMapping, apply_pinned_lines
 from mtfed.data.rules.normalization import ReadRules, normalize_events
 from mtfed.data.rules.records import DataRules, MappingRecord
 from mtfed.data.rules.unit_names import normalize_unit
-from mtfed.data.rules.version_mapping import SchemaMapping, pin_directory_lines, pin_site_lines
+from mtfed.data.rules.version_mapping import (
+    SchemaMapping,
+    pin_directory_lines,
+    pin_site_lines,
+    select_accepted_lines,
+)
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 
@@ -19,6 +24,9 @@ NEW = (RATE, FeatureSpec(code="LACTATE", mean=18, std=18, unit="mg/dL"))
 OLD_UNSTATED = (RATE, FeatureSpec(code="LACTATE", mean=2, std=2))
 NEW_UNSTATED = (RATE, FeatureSpec(code="LACTATE", mean=18, std=18))
 REDERIVED = (RATE, FeatureSpec(code="LACTATE", mean=2.8, std=3.5))
+CORRECTED_STD = (RATE, FeatureSpec(code="LACTATE", mean=2.2, std=20))
+CORRECTED_MEAN = (RATE, FeatureSpec(code="LACTATE", mean=4, std=20))
+CENTERED, CENTERED_RESCALED = ((FeatureSpec(code="LACTATE", mean=0, std=std),) for std in (1, 9))
 RENAMED = (RATE, FeatureSpec(code="LAB//LAC", mean=2, std=2, unit="mmol/L"))
 SPLIT = (*OLD, FeatureSpec(code="ARTERIAL_LACTATE", mean=2, std=2, unit="mmol/L"))
 REFUSED = "refused"
@@ -77,6 +85,12 @@ SITE_CASES = {  # The site's schemas with their accepted lines, its current line
     "later enrollment": ([(OLD, None), (NEW, None)], "LACTATE,,LACTATE,9", "LACTATE", None, REFUSED),
     "rederived and accepted": ([(OLD_UNSTATED, ""), (REDERIVED, "")], "", "LACTATE", None, 4),
     "rederived schema": ([(OLD_UNSTATED, None), (REDERIVED, None)], "LAC,,LACTATE,2", "LAC", None, 8),
+    "corrected std": ([(CORRECTED_STD, ""), (OLD_UNSTATED, "")], "", "LACTATE", None, 4),
+    "changed source with mean 0": ([(CENTERED, ""), (CENTERED_RESCALED, "")], "", "LACTATE", None, REFUSED),
+    "rename in advance": ([(OLD, "")], "LACTATE,,LAB//LAC,", "LACTATE", None, 4),
+    "split in advance": ([(OLD, "ART,,LACTATE,")], "ART,,ARTERIAL_LACTATE,", "ART", None, 4),
+    "deleted line": ([(OLD, "LAC,,LACTATE,")], "", "LAC", None, None),
+    "discarded at once": ([(OLD, "LAC,,LACTATE,")], "LAC,,,", "LAC", None, None),
 }
 
 
@@ -88,6 +102,54 @@ def test_the_first_schemas_version_reads_a_value_as_in_its_training(history, tex
     ]
     pinned = pin_site_lines(features, SchemaMapping(history[-1][0], lines), accepted)
     assert read_value(features, apply_pinned_lines(lines, pinned.lines), code, unit) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a doubled mean counts as another unit")
+def test_a_corrected_mean_without_a_unit_refuses_no_value():
+    accepted = [SchemaMapping(OLD_UNSTATED, []), SchemaMapping(CORRECTED_MEAN, [])]
+    pinned = pin_site_lines(CORRECTED_MEAN, accepted[0], accepted)
+    assert read_value(CORRECTED_MEAN, pinned.lines, "LACTATE", None) == 4
+
+
+@pytest.mark.parametrize(
+    ("history", "text", "unit", "expected"),
+    [
+        ([(OLD, "")], "", None, REFUSED),
+        ([(OLD, "")], "", "mg/dL", 4),
+        ([(OLD, "")], "LACTATE,,LACTATE,9", None, 36),
+        ([(OLD, "LACTATE,g/L,LACTATE,11")], "LACTATE,g/L,LACTATE,11", "g/L", REFUSED),
+        ([(OLD, ""), (NEW, "")], "", None, 4),
+        ([], "", None, 4),
+    ],
+)
+def test_a_migrated_version_takes_no_line_that_was_accepted_for_another_unit(history, text, unit, expected):
+    lines = create_lines(text)
+    accepted = [SchemaMapping(schema, create_lines(item)) for schema, item in history[::-1]]
+    pinned = pin_site_lines(NEW, SchemaMapping(NEW, lines), accepted)
+    assert read_value(NEW, apply_pinned_lines(lines, pinned.lines), "LACTATE", unit) == expected
+
+
+@pytest.mark.parametrize(
+    ("former", "text", "site_mean", "expected"),
+    [
+        ("", "LACTATE,,LACTATE,9", 18, 4),
+        ("", "LACTATE,,LACTATE,0.125", 0.25, 4),
+        ("", "LACTATE,,LAB//LAC,", None, 4),
+        ("", "LACTATE,,LACTATE,1.25", 2.5, 5),
+        ("LACTATE,,LACTATE,0.25", "", 2, 4),
+        ("", "LACTATE,,LACTATE,9", 2, 36),
+        pytest.param(
+            *("", "LACTATE,,LACTATE,9", 4.5, 4),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the site's case mix is a quarter of the mean"
+            ),
+        ),
+    ],
+)
+def test_a_line_for_a_later_schema_is_not_recorded_as_accepted(former, text, site_mean, expected):
+    accepted = [SchemaMapping(OLD, create_lines(former))]
+    lines = select_accepted_lines(SchemaMapping(OLD, create_lines(text)), accepted, lambda _: site_mean)
+    assert read_value(OLD, lines, "LACTATE", None) == expected
 
 
 @pytest.mark.parametrize(

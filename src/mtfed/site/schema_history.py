@@ -1,13 +1,17 @@
 """The latest schema and tasks, and the mapping with which the site's data has fitted each schema."""
 
+import functools
 import logging
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
+from mtfed.data.features.event_table import EventFeatures
 from mtfed.data.rules.records import MappingRecord
-from mtfed.data.rules.version_mapping import PinnedLines, SchemaMapping, pin_site_lines
+from mtfed.data.rules.version_mapping import PinnedLines, SchemaMapping, pin_site_lines, select_accepted_lines
+from mtfed.data.scaling import estimate_scaling
 from mtfed.protocol.base import Name, Struct
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import StorageError
@@ -69,8 +73,23 @@ def record_accepted_mapping(
         return
     if (stored := read_schema_history(state)) and stored.features == features:
         others = (item for item in stored.accepted if item.features != features)
-        entry = AcceptedMapping(features=features, mapping=dataset.rules.mapping)
+        lines = select_accepted_lines(
+            SchemaMapping(features, dataset.rules.mapping),
+            [SchemaMapping(item.features, item.mapping) for item in stored.accepted],
+            functools.partial(_estimate_mean, dataset, features),
+        )
+        entry = AcceptedMapping(features=features, mapping=lines)
         _write_history(state, replace(stored, accepted=(entry, *others)), stored)
+
+
+def _estimate_mean(dataset: SiteDataset, features: Sequence[FeatureSpec], spec: FeatureSpec) -> float | None:
+    """Estimate the mean of `spec` from each subject's first value. Return None if there is no value."""
+    if not isinstance(dataset.training.features, EventFeatures):
+        return None
+    arrays = dataset.training.features.table.arrays
+    values = arrays.values[arrays.event_offsets[:-1][arrays.code_indexes == features.index(spec)]]
+    values = values[np.isfinite(values)]
+    return estimate_scaling(values)[0] if len(values) else None
 
 
 def _write_history(state: SiteState, history: SchemaHistory, stored: SchemaHistory | None) -> None:

@@ -6,7 +6,8 @@ a refusal. journal/served-model.md has the reasons.
 """
 
 import functools
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -21,6 +22,10 @@ from mtfed.protocol.definition import FeatureSpec
 
 _MEAN_RATIO_LIMIT, _STD_RATIO_LIMIT = 1.5, 3.0
 """Without stated units, a mean and a std that change by less are those of another cohort in the same unit."""
+_MINIMUM_MEAN_TO_STD = 0.25
+"""A mean that is nearer to 0 may be unchanged by a factor."""
+
+_Conversion = tuple[FeatureSpec, float, float]
 
 
 class SchemaMapping:
@@ -42,7 +47,7 @@ class SchemaMapping:
     def list_specs(self, lines: Sequence[MappingRecord]) -> list[FeatureSpec]:
         return list(dict.fromkeys(filter(None, (self.find_spec(line.code) for line in lines))))
 
-    def find_conversion(self, local_code: str, unit: str) -> tuple[FeatureSpec, float, float] | None:
+    def find_conversion(self, local_code: str, unit: str) -> _Conversion | None:
         """Return the spec, the factor and the offset of a value in the normalized `unit`, if it is read."""
         lines = {line.local_unit: line for line in self.get_lines(local_code)}
         line = lines.get(unit) or lines.get("") or MappingRecord(local_code=local_code, code=local_code)
@@ -61,7 +66,7 @@ class SchemaMapping:
 class PinnedLines:
     lines: list[MappingRecord] = field(default_factory=list)
     unchecked_codes: list[str] = field(default_factory=list)
-    """The local codes that keep their accepted lines until the site's data is checked with the edit."""
+    """The local codes whose current lines do not apply until the site's data is checked with them."""
 
     def add_lines(self, lines: Sequence[MappingRecord]) -> None:
         self.lines += (replace(line, is_pinned=True) for line in lines)
@@ -79,7 +84,9 @@ def pin_site_lines(
     """
     version, result = SchemaMapping(features, current.records), PinnedLines()
     changed_codes = [
-        spec.code for spec in features if not _has_same_meaning(spec, current.find_spec(spec.code))
+        spec.code
+        for spec in features
+        if not all(_has_same_meaning(spec, item.find_spec(spec.code)) for item in (current, *accepted[:1]))
     ]
     for local_code in _list_local_codes([current, *accepted], changed_codes):
         lines = current.get_lines(local_code)
@@ -93,13 +100,92 @@ def pin_site_lines(
             if all(_has_same_meaning(version.find_spec(code), item.find_spec(code)) for code in codes)
         ]
         if current in compatible:
-            if compatible[1:] and _find_changed_conversion(local_code, compatible[1], current):
-                result.add_lines(compatible[1].get_lines(local_code))
+            if interim_lines := _select_interim_lines(local_code, current, accepted, compatible[1:]):
+                result.add_lines(interim_lines)
                 result.unchecked_codes.append(local_code)
         elif current.list_specs(lines) or not all(current.find_spec(spec.code) for spec in specs):
             result.add_lines(_select_former_lines(local_code, version, current, accepted, compatible, specs))
         # Otherwise the schema still has the code, and the site has stopped reading `local_code` as it.
     return result
+
+
+def select_accepted_lines(
+    current: SchemaMapping,
+    accepted: Sequence[SchemaMapping],
+    estimate_mean: Callable[[FeatureSpec], float | None],
+) -> tuple[MappingRecord, ...]:
+    """Return the lines to record for the schema of `current`, with which the data has passed its inspection.
+
+    The inspection also passes some lines that were written for a later schema. Their local codes keep the
+    lines of `accepted`. `estimate_mean` returns the site's mean of a code under `current`.
+    """
+    pinned = pin_site_lines(current.features, current, accepted)
+    former, kept_lines = SchemaMapping(current.features, _clear_pins(pinned.lines)), []
+    for local_code in pinned.unchecked_codes:
+        lines = former.get_lines(local_code)
+        if not any(line.refusal for line in lines) and (
+            _has_unknown_target(local_code, current)
+            or _has_worse_fit(local_code, former, current, estimate_mean)
+        ):
+            kept_lines += lines
+    return apply_pinned_lines(current.records, kept_lines)
+
+
+def _has_worse_fit(
+    local_code: str,
+    former: SchemaMapping,
+    current: SchemaMapping,
+    estimate_mean: Callable[[FeatureSpec], float | None],
+) -> bool:
+    """Whether the edit moves the site's mean away from the schema's."""
+    for (spec, old_factor, old_offset), (_, factor, offset) in _iterate_changes(local_code, former, current):
+        if spec.mean and (mean := estimate_mean(spec)):
+            ratio = mean / spec.mean
+            old_ratio = ((mean - offset) / factor * old_factor + old_offset) / spec.mean
+            if min(ratio, old_ratio) > 0 and (
+                abs(math.log(ratio)) > abs(math.log(old_ratio)) + math.log(_MEAN_RATIO_LIMIT)
+            ):
+                return True
+    return False
+
+
+def _select_interim_lines(
+    local_code: str,
+    current: SchemaMapping,
+    accepted: Sequence[SchemaMapping],
+    compatible: Sequence[SchemaMapping],
+) -> list[MappingRecord]:
+    """Return the lines that apply until those of `current` are accepted for its schema, if they differ."""
+    references = [item for item in compatible if not any(line.refusal for line in item.get_lines(local_code))]
+    if _has_unknown_target(local_code, current):  # The line may precede a rename or a split.
+        for item in references:
+            lines = item.get_lines(local_code)
+            if not _has_unknown_target(local_code, item):
+                if item.list_specs(lines):
+                    return lines
+                break
+    if references:
+        is_changed = _find_changed_conversion(local_code, references[0], current)
+        return references[0].get_lines(local_code) if is_changed else []
+    if accepted and not _find_changed_conversion(local_code, accepted[0], current):
+        former_specs = accepted[0].list_specs(accepted[0].get_lines(local_code))
+        for spec in current.list_specs(current.get_lines(local_code)):
+            if any(
+                other.code == spec.code and not _has_similar_scaling(spec, other) for other in former_specs
+            ):
+                cause = f"the schema has changed the unit of {spec.code!r}, but {MAPPING_FILE} has not"
+                return _create_refusal(local_code, spec, f"{cause}; see `mtfed site check`")
+    return []
+
+
+def _has_unknown_target(local_code: str, mapping: SchemaMapping) -> bool:
+    """Whether a line renames `local_code` to a code that the schema of `mapping` lacks."""
+    return any(
+        line.code
+        and normalize_spelling(line.code) != normalize_spelling(local_code)
+        and not mapping.find_spec(line.code)
+        for line in mapping.get_lines(local_code)
+    )
 
 
 def _select_former_lines(
@@ -186,6 +272,12 @@ def _list_local_codes(mappings: Sequence[SchemaMapping], other_codes: Sequence[s
 
 def _find_changed_conversion(local_code: str, old: SchemaMapping, new: SchemaMapping) -> FeatureSpec | None:
     """Return the spec of a value that both mappings read, but with another factor or offset."""
+    return next((before[0] for before, _ in _iterate_changes(local_code, old, new)), None)
+
+
+def _iterate_changes(
+    local_code: str, old: SchemaMapping, new: SchemaMapping
+) -> Iterator[tuple[_Conversion, _Conversion]]:
     old_units = {line.local_unit for line in old.get_lines(local_code)}
     for unit in sorted(old_units | {line.local_unit for line in new.get_lines(local_code)}):
         before, after = old.find_conversion(local_code, unit), new.find_conversion(local_code, unit)
@@ -193,8 +285,7 @@ def _find_changed_conversion(local_code: str, old: SchemaMapping, new: SchemaMap
             spec = before[0]
             was_refused = unit not in old_units and before[1:] == (1, 0) and spec.unit
             if not (was_refused and unit not in ("", _get_unit(spec))):
-                return spec
-    return None
+                yield before, after
 
 
 def _clear_pins(lines: Sequence[MappingRecord]) -> list[MappingRecord]:
@@ -219,8 +310,11 @@ def _has_similar_scaling(first: FeatureSpec, second: FeatureSpec) -> bool:
         sorted((first.mean, second.mean)),
         sorted((first.std, second.std)),
     )
-    is_near = high_mean - low_mean < low_std / 2 or high_mean < _MEAN_RATIO_LIMIT * low_mean
-    return is_near and high_std < _STD_RATIO_LIMIT * low_std
+    smaller, larger = sorted((low_mean, high_mean), key=abs)
+    has_similar_mean = bool(smaller) and 0 < larger / smaller < _MEAN_RATIO_LIMIT
+    if has_similar_mean and (smaller == larger or abs(smaller) > _MINIMUM_MEAN_TO_STD * low_std):
+        return True  # A factor would have changed the mean too, so another std is a correction.
+    return (has_similar_mean or high_mean - low_mean < low_std / 2) and high_std < _STD_RATIO_LIMIT * low_std
 
 
 def _get_unit(spec: FeatureSpec) -> str:

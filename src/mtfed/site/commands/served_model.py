@@ -55,8 +55,9 @@ class ServedModel:
             messages.append(f"{directory} has no events, so the rules that were stored with the export apply")
         if self.unchecked_codes:
             messages.append(
-                f"{', '.join(map(repr, self.unchecked_codes))} keep their former conversion until the site's "
-                f"data fits the schema with the edited {layout.MAPPING_FILE}; see `mtfed site check`"
+                f"{', '.join(map(repr, self.unchecked_codes))} keep their former conversion, or are refused, "
+                f"until the site's data fits the schema with the current {layout.MAPPING_FILE}; "
+                "see `mtfed site check`"
             )
         return messages
 
