@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.learning import label_scale, stacking
+from mtfed.model.training import revisions, sampling
 from mtfed.protocol.learning import TaskSettings
 from mtfed.site.configuration import Policy, PrivacyBudget
 from mtfed.site.privacy_ledger import PrivacyLedger
@@ -34,7 +35,14 @@ EXACT_FIELDS = {
     "validation.site_count": 0,
     "validation.perturbed_site_count": 0,
 }
-"""They have no noise. A subject of up to 40 rows changes each by at most this."""
+"""They have no noise. A subject of up to 40 rows changes each by at most this, and no label changes any."""
+INTERVAL_COUNT_FIELDS = {
+    "subject_count",
+    "row_count",
+    "validation.subject_count",
+    "validation.perturbed_subject_count",
+}
+"""They follow the labels of a time-to-event task. Their noise is at least twice one subject's effect."""
 REPORT_FIELDS = {
     "validation.label_sum": (1, 5),
     "validation.prediction_sum": (1, 5),
@@ -58,14 +66,24 @@ COVERED_FIELDS = {
 
 SITE = create_site()
 WITH_POSITIVE = add_subject(SITE)
+WITHOUT_VALIDATION = dataclasses.replace(SITE, validation=SITE.validation.select_rows(np.arange(0)))
+
+
+def create_label_neighbors(site, split, **options):
+    return (*(add_subject(site, split, is_high=is_high, **options) for is_high in (False, True)), 2)
+
+
 NEIGHBORS = {
     "one more positive": (SITE, WITH_POSITIVE, 1),
     "without an extreme subject": (add_subject(SITE, is_extreme=True), SITE, 1),
     "one more long stay": (SITE, add_subject(SITE, row_count=40), 1),
     "other labels": (add_subject(SITE, is_high=False), WITH_POSITIVE, 2),
     "one more validation subject": (SITE, add_subject(SITE, "validation", is_extreme=True, row_count=40), 1),
+    "other labels of a long stay": create_label_neighbors(SITE, "training", row_count=40),
+    "other validation labels": create_label_neighbors(SITE, "validation"),
+    "other labels of the only validation subject": create_label_neighbors(WITHOUT_VALIDATION, "validation"),
 }
-"""Two data sets, and the number of additions and removals between them."""
+"""Two data sets, and the number of additions and removals between them. With 2, only the labels differ."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -131,8 +149,10 @@ def measure_effects(rounds, names=tuple(NEIGHBORS)):
 
 def is_within_stated_noise(effect):
     field, norm, (scale, other_scale) = effect.field, effect.norm, effect.noise_scales
+    if field in INTERVAL_COUNT_FIELDS and effect.task.type == "time_to_event" and scale:
+        return norm <= 1.002 * scale / 2 and other_scale == pytest.approx(scale)
     if field in EXACT_FIELDS:
-        return norm <= EXACT_FIELDS[field] and not scale
+        return norm <= (EXACT_FIELDS[field] if effect.subject_change_count == 1 else 0) and not scale
     if field in REPORT_FIELDS:
         bound = REPORT_FIELDS[field][create_task_type(effect.task).is_continuous]
         has_noise = 0.999 <= scale <= 8.001 or not (effect.is_masked and norm)
@@ -196,6 +216,43 @@ def test_every_value_has_its_stated_noise_with_the_40m_encoder(rounds, tmp_path)
     assert_stated_noise(
         measure_effects(neighbors.replace_encoder(tmp_path, selected, "40m"), ["other labels"])
     )
+
+
+def test_the_counts_of_a_sampling_or_revised_site_do_not_follow_its_labels(rounds):
+    with (
+        mock.patch.object(sampling, "_MINIMUM_HEAD_SUBJECT_COUNT", 10),
+        mock.patch.object(sampling, "MAXIMUM_HEAD_SUBJECT_COUNT", 40),
+        mock.patch.object(revisions, "_is_revised", return_value=True),
+    ):
+        items = [rounds[2], next(item for item in rounds if item.assignment.directive.checks_revisions)]
+        effects = measure_effects(items, ["other labels"])
+    assert_stated_noise([effect for effect in effects if effect.field in EXACT_FIELDS])
+
+
+@pytest.mark.parametrize("is_masked", [True, False])
+def test_a_check_of_drift_has_constant_and_new_noise(rounds, is_masked):
+    item = next(item for item in rounds if not item.assignment.code)
+    item = item if is_masked else neighbors.remove_masks(item)
+    scopes = dict.fromkeys(TASKS, "loss_change")
+    directive = replace(item.assignment.directive, validation_scopes=scopes, checks_revisions=True)
+    trainer, changes = create_trainer(item.definition, SITE), []
+    for number in range(100, 140):
+        masking = item.assignment.masking and replace(item.assignment.masking, round_number=number)
+        assignment = replace(item.assignment, directive=directive, round_number=number, masking=masking)
+        tasks = trainer.run_round(item.model, assignment).tasks
+        changes.append(
+            np.concatenate(
+                [
+                    terms["validation"]["loss_sum"].ravel()
+                    / create_task_type(TASKS[task]).validation_noise_scales["loss_sum"]
+                    * math.sqrt(directive.noise_site_counts[task] if is_masked else 1)
+                    for task, terms in tasks.items()
+                ]
+            )
+        )
+    assert np.var(changes, axis=0).mean() == pytest.approx(4 if is_masked else 1, rel=0.3)
+    # With new noise alone, this is at most 4/40.
+    assert np.square(np.mean(changes, axis=0)).mean() > 0.4
 
 
 def test_under_a_privacy_budget_every_value_derives_from_the_rounds_release(rounds):

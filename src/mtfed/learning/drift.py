@@ -19,6 +19,8 @@ _MAXIMUM_CHECK_INTERVAL = 144
 """A day at the default pace. The interval doubles up to this, which bounds the sums that can be averaged."""
 _SHARED_NOISE_VARIANCE = 6
 """In squares of one site's constant noise, if all of a task's sites add their share."""
+_UNMASKED_NOISE_VARIANCE = 3
+"""The same for each site of a round without masks. It has a margin, because half of the noise is constant."""
 
 
 def plan_loss_checks(state: LearnerState, context: PlanningContext) -> LearnerState:
@@ -42,7 +44,9 @@ def record_loss_check(item: TaskValidation, sealed: SealedRound, task: str) -> T
         return item
     loss = summary.subject_count * (summary.log_loss or (summary.squared_error or 0) / settings.std**2)
     noise_scale = create_task_type(settings).validation_noise_scales["loss_sum"]
-    error = math.sqrt(loss + summary.site_count + _SHARED_NOISE_VARIANCE * noise_scale * noise_scale)
+    site_count = len(sealed.task_sites[task])
+    variance = _SHARED_NOISE_VARIANCE if sealed.plan.masking else _UNMASKED_NOISE_VARIANCE * site_count
+    error = math.sqrt(loss + summary.site_count + variance * noise_scale * noise_scale)
     sums = sealed.sums.tasks[task]["validation"]
     change = 0.0 if sums["site_count"] else float(sums["loss_sum"])  # A whole report's loss is no change.
     check = replace(

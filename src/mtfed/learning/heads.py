@@ -27,7 +27,7 @@ from mtfed.learning.linear_algebra import (
     multiply_arrays,
     orthonormalize_vectors,
 )
-from mtfed.learning.row_weights import estimate_largest_weight
+from mtfed.learning.row_weights import estimate_largest_weight, estimate_noisy_row_ratio
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import Attendance, TaskSettings, TaskState
@@ -272,10 +272,13 @@ def _update_head(
     )
     if not create_task_type(settings).is_continuous:
         squared_error = max(squared_error, _MINIMUM_ERROR_FRACTION * state.label_variance)
+    row_ratio = float(terms["row_count"]) / subject_count
+    if settings.horizons_days and get_task_name(output) not in plan.budget_only_tasks:
+        row_ratio = estimate_noisy_row_ratio(float(terms["row_count"]), subject_count)
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),
-        state=replace(state, row_ratio=max(float(terms["row_count"]) / subject_count, 1.0)),
+        state=replace(state, row_ratio=max(row_ratio, 1.0)),
         squared_error=squared_error,
         lending_tasks=prior.lending_tasks,
     )

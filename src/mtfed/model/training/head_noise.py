@@ -6,6 +6,7 @@ from mtfed.codec import split_head
 from mtfed.model.noise import derive_key
 from mtfed.model.training.head_terms import HeadRows
 from mtfed.model.training.heads import LocalTask, StepBounds
+from mtfed.model.training.interval_counts import perturb_training_counts
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.subject_sums import add_noise, compute_noise_share, equalize_subject_weights
 from mtfed.tasks.statistics import (
@@ -56,3 +57,5 @@ def add_head_noise(
     cover_values(values, flatten_statistics(weight_bounds), step_factor)
     cover_values(outputs, output_bounds, step_factor, "mean output")
     delta.bias[:] = outputs - delta.weights @ mean_embedding
+    if name in context.interval_labels:
+        perturb_training_counts(context, name)

@@ -84,6 +84,8 @@ class RoundContext:
     """`dataset.training` without the directive's `survivor_weights`, so only the site's data changes it."""
     interval_labels: Mapping[str, Labels]
     """See `OutputSplitter.list_interval_labels`."""
+    task_validation_counts: Mapping[str, int]
+    """`OutputSplitter.count_task_subjects` of the validation subjects."""
     sampler: RowSampler
     features: TrainingFeatures
     """In these two, one subject affects the others. A `SubjectSum` takes its rows from `subject_rows`."""

@@ -79,6 +79,15 @@ class OutputSplitter:
             )
         }
 
+    def count_task_subjects(self, dataset: Dataset) -> dict[str, int]:
+        """Return, for each interval, the subjects of `dataset` that have a label of its task."""
+        return {
+            output: dataset.count_subjects(~np.isnan(dataset.labels[task]))
+            for task in dataset.labels.keys() & self._tasks.keys()
+            if self._tasks[task].horizons_days
+            for output in self._outputs[task]
+        }
+
     def split_round(self, inputs: LocalRound) -> LocalRound:
         return dataclasses.replace(
             inputs,

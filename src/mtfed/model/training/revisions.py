@@ -39,7 +39,7 @@ def add_revision_flags(context: RoundContext) -> None:
             baselines[task] = _replace_baseline(dataset, task, version, baselines.get(task))
     for task, statistics in context.statistics.items() if context.directive.checks_revisions else ():
         if baselines[task].is_revised or _is_revised(dataset, task, baselines[task]):
-            statistics["validation"]["revised_subject_count"] = context.sampler.subject_counts[task]
+            statistics["validation"]["revised_subject_count"] = context.sampler.task_subject_counts[task]
 
 
 def anonymize_subjects(baseline: Baseline, subject_ids: Collection[int]) -> Baseline:

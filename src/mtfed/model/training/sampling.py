@@ -108,7 +108,12 @@ class RowSampler:
     A sample has `minimum_subject_count` subjects of each class of each task, or all that the class has.
     """
 
-    def __init__(self, dataset: Dataset, head_subject_limit: int = MAXIMUM_HEAD_SUBJECT_COUNT) -> None:
+    def __init__(
+        self,
+        dataset: Dataset,
+        head_subject_limit: int = MAXIMUM_HEAD_SUBJECT_COUNT,
+        task_subject_counts: Mapping[str, int] = {},
+    ) -> None:
         self.dataset = dataset
         self.index = index = dataset.subject_index
         self._head_subject_limit = head_subject_limit
@@ -124,6 +129,8 @@ class RowSampler:
         self.subject_counts = {
             task: int(np.count_nonzero(counts)) for task, counts in self.row_counts.items()
         }
+        self.task_subject_counts = self.subject_counts | dict(task_subject_counts)
+        """For an interval, those of its whole task. Unlike `subject_counts`, none follows the labels."""
         self._row_weights = {task: _weigh_subject_rows(counts) for task, counts in self.row_counts.items()}
         self._weight_products: dict[tuple[str, str], float] = {}
         """For two tasks, the sum over the rows of their weights' product."""
@@ -148,7 +155,7 @@ class RowSampler:
 
         It does not depend on the labels.
         """
-        count = self.subject_counts[task]
+        count = self.task_subject_counts[task]
         return max(
             count / max(fraction * min(count, self._head_subject_limit), _MINIMUM_HEAD_SUBJECT_COUNT), 1
         )

@@ -58,6 +58,8 @@ class LocalTrainer:
         reports_metrics: bool = True,
         budget: BudgetRelease | None = None,
         interval_labels: Mapping[str, Labels] = {},
+        task_subject_counts: Mapping[str, int] = {},
+        task_validation_counts: Mapping[str, int] = {},
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
@@ -66,6 +68,7 @@ class LocalTrainer:
             compile_path_kernel()
         self._row_budget = RowBudget()
         self._initial_training, self._interval_labels = dataset.training, interval_labels
+        self._task_subject_counts, self._task_validation_counts = task_subject_counts, task_validation_counts
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
         self._reports_metrics = reports_metrics
@@ -77,7 +80,9 @@ class LocalTrainer:
         self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
         self._cached_results: dict[object, Any] = {}
         self._sampler = RowSampler(
-            dataset.training, compute_head_subject_limit(self._encoder.layout.parameter_count)
+            dataset.training,
+            compute_head_subject_limit(self._encoder.layout.parameter_count),
+            self._task_subject_counts,
         )
         self._features = TrainingFeatures(self._encoder, dataset.training, self._minimum_subject_count)
         if self._budget is not None:
@@ -115,6 +120,7 @@ class LocalTrainer:
             dataset=self._dataset,
             initial_training=self._initial_training,
             interval_labels=self._interval_labels,
+            task_validation_counts=self._task_validation_counts,
             sampler=self._sampler,
             features=self._features,
             secret_seed=self._secret_seed,

@@ -16,15 +16,17 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
+from mtfed.model.training.interval_counts import perturb_count
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.sampling import Rows, compute_head_subject_limit, compute_row_weights
+from mtfed.model.training.subject_sums import add_noise
 from mtfed.model.training.validation_sums import ValidationRows, compute_sums
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from mtfed.tasks import create_task_type
 from mtfed.tasks.metrics import Values
-from mtfed.tasks.statistics import TaskStatistics
+from mtfed.tasks.statistics import TaskStatistics, flatten_statistics
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """A task with more rows has an equal number of each subject's, and at least one."""
@@ -89,11 +91,20 @@ def add_validation_statistics(context: RoundContext) -> None:
         elif scopes[name] == "report":
             add_validation_terms(tasks[name], report)
             sums = tasks[name]["validation"]
-            sums["training_subject_count"] = context.sampler.subject_counts[name]
+            sums["training_subject_count"] = context.sampler.task_subject_counts[name]
             # The validation subjects alone are too few to show a long tail under the noise.
             sums["clipped_subject_sum"] += context.compute_once(
                 count_clipped_subjects, name, directive.tasks[name]
             )
+    for name in tasks if context.minimum_subject_count else ():
+        if scopes[name] == "loss_change":
+            _perturb_loss_change(context, name)
+        elif context.task_validation_counts.get(name):
+            if name not in reports:
+                _add_empty_report(context, name)
+            sums = tasks[name]["validation"]
+            count = perturb_count(context, name, "validation subjects", float(sums["subject_count"]))
+            sums["subject_count"] = sums["perturbed_subject_count"] = count
     if context.minimum_subject_count and directive.shares_validation_noise:
         for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
             site_count = directive.noise_site_counts[name]
@@ -101,6 +112,31 @@ def add_validation_statistics(context: RoundContext) -> None:
                 derive_key(context.key, "validation", name), terms["validation"].tobytes(), encode(site_count)
             )
             add_shared_noise(terms, directive.tasks[name], key=noise_key, site_count=site_count)
+
+
+def _add_empty_report(context: RoundContext, name: str) -> None:
+    """Report on an interval that no validation subject enters, because a missing report would show that."""
+    task, sums = context.directive.tasks[name], context.statistics[name]["validation"]
+    key = derive_key(context.secret_seed, "validation", name)
+    for field, offset in _draw_offsets(task, key, context.inputs.base_model_hash.encode()).items():
+        sums[field] = offset
+    sums["site_count"] = sums["perturbed_site_count"] = 1
+    sums["training_subject_count"] = context.sampler.task_subject_counts[name]
+
+
+def _perturb_loss_change(context: RoundContext, name: str) -> None:
+    """A report's offsets cancel in the change of its loss, which therefore has a constant one of its own.
+
+    Under masks, the site adds its share of that, and `add_shared_noise` adds the new noise of each check.
+    """
+    directive, sums = context.directive, context.statistics[name]["validation"]
+    scale = create_task_type(directive.tasks[name]).validation_noise_scales["loss_sum"]
+    if directive.shares_validation_noise:
+        scale /= math.sqrt(directive.noise_site_counts[name])
+    else:
+        values = flatten_statistics(sums["loss_sum"])
+        add_noise(context, values, np.array([scale]), derive_key(context.key, "loss change", name))
+    sums["loss_sum"] += scale * draw_normal_vector(derive_key(context.secret_seed, "loss change", name), 1)[0]
 
 
 def sample_validation_subjects(
@@ -223,12 +259,19 @@ def create_validation_report(
         sums = compute_sums(task_loss, rows, None)
     else:
         sums = compute_sums(task_loss, rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
-        indexes = np.arange(len(sums))
-        constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
-        varying = KeyedNoise(derive_key(noise_key, "varying", outputs.tobytes()), indexes).draw_normal()
-        for name, offset in zip(sums, constant + _VARYING_NOISE_FRACTION * varying, strict=True):
-            sums[name] += create_task_type(task).validation_noise_scales[name] * float(offset)
+        for name, offset in _draw_offsets(task, noise_key, outputs.tobytes()).items():
+            sums[name] += offset
     return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
+
+
+def _draw_offsets(task: TaskSettings, noise_key: bytes, model_key: bytes) -> dict[str, float]:
+    """Return the offset of each of a report's sums. A part of it changes with `model_key`."""
+    scales = create_task_type(task).validation_noise_scales
+    indexes = np.arange(len(scales))
+    constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
+    varying = KeyedNoise(derive_key(noise_key, "varying", model_key), indexes).draw_normal()
+    offsets = constant + _VARYING_NOISE_FRACTION * varying
+    return {name: scales[name] * float(offset) for name, offset in zip(scales, offsets, strict=True)}
 
 
 def add_validation_terms(terms: TaskStatistics, report: ValidationReport) -> None:

@@ -82,6 +82,8 @@ class SiteTrainer:
                 reports_metrics=configuration.policy.reports_metrics,
                 budget=budget,
                 interval_labels=self._splitter.list_interval_labels(data.dataset.training),
+                task_subject_counts=self._splitter.count_task_subjects(data.dataset.training),
+                task_validation_counts=self._splitter.count_task_subjects(data.dataset.validation),
                 device=configuration.resources.device,
             )
             self.label_checker: LabelChecker = LabelChecker(
