@@ -13,12 +13,9 @@ from tests.learning.linear_sites import (
     create_rows,
     finish_cycle,
 )
+from tests.support.open_bugs import mark_open_bug
 
 SURVIVAL = TaskSettings(type="time_to_event", horizons_days=(60, 365))
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def draw_log_normal_days(values, generator):
@@ -37,13 +34,13 @@ def draw_exponential_days(values, generator):
             draw_log_normal_days,
             lambda values, generator: generator.exponential(120, len(values)),
             id="early_events_at_high_risk",
-            marks=expect_failure("all rows share one survivor weight, which needs proportional odds"),
+            marks=mark_open_bug("all rows share one survivor weight, which needs proportional odds"),
         ),
         pytest.param(
             draw_exponential_days,
             lambda values, generator: np.where(values[:, 0] > 0, 120, 400),
             id="follow_up_by_feature",
-            marks=expect_failure("the pooled hazard falls where the rows with a high risk are censored"),
+            marks=mark_open_bug("the pooled hazard falls where the rows with a high risk are censored"),
         ),
     ],
 )
