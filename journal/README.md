@@ -293,6 +293,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
 - [An interrupted export destroyed the export that it replaced](interrupted-export.md)
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
+- [A time-to-event task's counts showed its exact number of events](interval-counts.md)
 - [One mistyped cell let a nightly job drop the stored mapping](invalid-mapping-replaced-by-a-job.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
@@ -312,6 +313,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
 - [A few long stays made a head diverge](long-stays.md)
 - [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
+- [The offset of a report canceled in a check of drift](loss-change-without-noise.md)
 - [Three commands damaged or lost files](lost-files-beside-other-tools.md)
 - [The rounds halt if etcd's leader loses only large packets](lost-large-packets.md)
 - [A command that had taken effect reported only a wrong token](lost-response-before-a-rotation.md)
