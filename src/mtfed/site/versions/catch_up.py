@@ -135,10 +135,11 @@ class CatchUp:
             return data is not None
 
         may_be_held = self._initial_weights.may_have_step(record) if is_step else record.version == 0
-        if not (may_be_held and await asyncio.to_thread(write_held_artifact)):
+        is_held = may_be_held and await asyncio.to_thread(write_held_artifact)
+        if not is_held:
             await self._client.download_artifact(record.version, artifact, path, digest=digest, size=size)
-            if is_step:
-                await asyncio.to_thread(self._initial_weights.store_step, record, path)
+        if is_step:
+            await asyncio.to_thread(self._initial_weights.store_step, record, path, is_held=is_held)
 
     async def _verify_lineage(self, target: VersionRecord) -> None:
         """Raise `DivergedHistoryError` if the history that leads to `target` lacks the installed version."""

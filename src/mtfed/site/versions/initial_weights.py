@@ -64,13 +64,21 @@ class InitialWeights:
             (entry.version for entry in self._list_entries() if entry.kind != "migration"), default=None
         )
 
-    def store_step(self, record: VersionRecord, path: Path) -> None:
-        """Keep the downloaded step in `path`, if it has initial weights or changes them."""
+    def store_step(self, record: VersionRecord, path: Path, *, is_held: bool) -> None:
+        """Keep the step in `path` under its version, if it has initial weights or changes them.
+
+        A step that `is_held` can have a file under another version, because equal steps have equal hashes.
+        """
         assert record.step_hash is not None
+        entries = self._list_entries()
+        versions = [entry.version for entry in entries if entry.digest == record.step_hash]
+        if record.version in versions:
+            return
         with path.open("rb") as file:
             prefix = file.read(len(_RESTART_PREFIX))
-        is_restart = prefix == _RESTART_PREFIX
-        for entry in self._list_entries():
+        follows_from_earlier_files = is_held and min(versions, default=0) < record.version
+        is_restart = prefix == _RESTART_PREFIX and not follows_from_earlier_files
+        for entry in entries:
             # A restore can replace a version.
             if entry.version == record.version or (is_restart and entry.kind == "restart"):
                 entry.path.unlink(missing_ok=True)
