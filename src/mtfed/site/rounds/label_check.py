@@ -51,6 +51,8 @@ class LabelChecker:
         self._key = derive_key(secret_seed, "label check")
         self._verdicts: dict[str, LabelVerdict] = {}
         self._round: tuple[Model, Assignment, dict[str, TaskType]] | None = None
+        self._released_version: int | None = None
+        """The `base_version` of the last release of tables alone."""
 
     def check_labels(
         self,
@@ -99,9 +101,17 @@ class LabelChecker:
         return self.withheld_tasks
 
     def release_tables(self) -> None:
-        """Under a budget, pay for the evidence of a round in which the site withholds all of its tasks."""
-        if self._ledger is not None and self._ledger.count_remaining_rounds():
-            self._release_round(np.zeros(0), table_fraction=1.0, cost_fraction=TABLE_COST_FRACTION)
+        """Under a budget, pay for the evidence of a round in which the site withholds all of its tasks.
+
+        It pays once for each version of a running cycle. Validation rounds and refused ones can repeat
+        without end, and would exhaust the budget.
+        """
+        if self._ledger is not None and self._round is not None and self._ledger.count_remaining_rounds():
+            assignment = self._round[1]
+            has_cycle_ended = assignment.directive.checks_revisions
+            if not has_cycle_ended and assignment.base_version != self._released_version:
+                self._release_round(np.zeros(0), table_fraction=1.0, cost_fraction=TABLE_COST_FRACTION)
+                self._released_version = assignment.base_version
         self._round = None
 
     def release_sums(self, sums: Doubles) -> NoisySums:
