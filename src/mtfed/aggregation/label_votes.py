@@ -109,6 +109,7 @@ class LabelVoting:
                     head_version=head_version,
                     collects_votes=is_due,
                     reference=references.get(output),
+                    is_reference_final=age > _VOTING_AGES[-1] and not (is_voting_age or is_due),
                     is_overruled=task in self._overruled_tasks,
                     pair_count=pair_count,
                     label_threshold=head.label_mean or 0.0,

@@ -21,6 +21,8 @@ class LabelCheck(Struct, frozen=True, kw_only=True):
     """The last version that changed the predictions which the sites score, or 0 without a head."""
     collects_votes: bool
     reference: LabelReference | None
+    is_reference_final: bool = False
+    """Whether no vote follows while the head trains. `reference` then applies to every later head."""
     is_overruled: bool = False
     """Whether the sites that withhold the task must resume, so that its head and its medians can change."""
     is_withheld: bool = False

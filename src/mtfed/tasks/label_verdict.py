@@ -15,6 +15,10 @@ _RETAINED_HEAD_COUNT = 2
 """The reference on a head arrives one round after the site has scored it."""
 
 
+def _has_direction(reference: LabelReference | None) -> bool:
+    return reference is not None and (reference.log_odds_ratio or 0.0) >= MINIMUM_MEDIAN
+
+
 class LabelVerdict:
     """If `is_cumulative`, each measurement is a release under a privacy budget, and they are averaged."""
 
@@ -29,7 +33,7 @@ class LabelVerdict:
         self._latest = LabelEvidence()
         """`evidence` with the last table that existed."""
         self._matched = LabelEvidence()
-        """It has only tables of heads that a reference has shown to have a direction."""
+        """It has only tables of heads to which a reference with a direction applies."""
         self._matched_reference: LabelReference | None = None
         self._reference = LabelReference(head_version=0)
 
@@ -38,7 +42,7 @@ class LabelVerdict:
         reference = check.reference
         if self.scored_version == check.head_version:
             return False
-        if check.collects_votes or self.is_withheld:
+        if check.collects_votes or self.is_withheld or self._needs_final_test(check):
             return True
         return reference is not None and (
             self.scored_version is None
@@ -60,6 +64,8 @@ class LabelVerdict:
             self._end_withholding()
         if check.reference is not None:
             self._adopt_reference(check.reference)
+            if self._needs_final_test(check) and (self.scored_version or 0) > check.reference.head_version:
+                self._match_table(self.scored_version or 0, check.reference)
         text = None
         if self.is_withheld:
             if (text := self._describe_continuation()) is None:
@@ -73,13 +79,29 @@ class LabelVerdict:
         """The evidence that started it must not start another."""
         self._matched, self._matched_reference, self.is_withheld = LabelEvidence(), None, False
 
+    def _needs_final_test(self, check: LabelCheck) -> bool:
+        """Return whether the newest table must be tested now, because no reference on its head will arrive.
+
+        The head is then past the rounds in which it can be opposed to correct labels.
+        """
+        return (
+            check.is_reference_final
+            and _has_direction(check.reference)
+            and (self._is_cumulative or self._matched_reference is None)
+        )
+
+    def _match_table(self, head_version: int, reference: LabelReference) -> bool:
+        """Make the table of `head_version` evidence against `reference`, and return whether that was done."""
+        table = self._tables.pop(head_version, None)
+        if table is None or not _has_direction(reference):
+            return False
+        table = average_counts(self._matched.table, table) if self._is_cumulative else table
+        self._matched, self._matched_reference = self._replace_table(table), reference
+        return True
+
     def _adopt_reference(self, reference: LabelReference) -> None:
         is_new, self._reference = reference != self._reference, reference
-        table = self._tables.pop(reference.head_version, None)
-        if table is not None and (reference.log_odds_ratio or 0.0) >= MINIMUM_MEDIAN:
-            table = average_counts(self._matched.table, table) if self._is_cumulative else table
-            self._matched, self._matched_reference = self._replace_table(table), reference
-        elif is_new and not self._is_cumulative:
+        if not self._match_table(reference.head_version, reference) and is_new and not self._is_cumulative:
             previous = self._matched_reference
             is_same_head = previous is not None and previous.head_version == reference.head_version
             self._matched_reference = reference if is_same_head else None
