@@ -290,6 +290,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)
 - [A prediction depended on who else was scored](indicator-depended-on-other-subjects.md)
+- [A migration that was repeated after a restore made sites download the initial weights](initial-weights-after-a-restore.md)
 - [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
 - [An interrupted export destroyed the export that it replaced](interrupted-export.md)
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
@@ -302,6 +303,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One subject could remove a code that is named like a task](label-code-from-few-subjects.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
+- [Labels that were inverted after a cycle's last vote were trained and served](labels-inverted-after-the-last-vote.md)
 - [A full disk and a lagging member halted a cold start](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
 - [A last row without a value erased a result](last-row-erased-a-result.md)
@@ -508,6 +510,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
+- [A site that withheld all of its tasks spent its budget in validation rounds](withholding-spent-the-budget.md)
 - [A withholding blocked the evidence that would end it](withholding-without-end.md)
 - [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)
 - [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)

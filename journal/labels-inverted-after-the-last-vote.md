@@ -18,4 +18,4 @@ That includes a site that has missed the votes. A site with a budget adds each r
 **Cost.** A site that starts in those rounds scores one more head. The plan and the assignment have one more field. The null hypothesis now includes that a head after the last vote is not opposed to correct labels.
 A seeded federation with correct labels, a budget and a late restart has the same model hash after 24 rounds. Labels that are inverted before the last vote still enter up to four rounds, and a challenger follows (R² .644 against .647).
 
-**Test.** `tests/learning/test_late_label_changes.py`.
+**Test.** `tests/learning/test_late_label_changes.py`. The two cases now end at .651 and .649.
