@@ -109,7 +109,7 @@ def test_only_a_site_that_fell_silent_in_the_outage_gets_time_to_reconnect(
         is_connected=True,
         outage_started_at=1000,
         outage_ended_at=1100,
-        round=SimpleNamespace(round_number=1, latest=SimpleNamespace(version=1)),
+        round=SimpleNamespace(round_number=1, latest=SimpleNamespace(version=1, snapshot_size=0)),
         round_age_seconds=0,
     )
     monitor = SiteMonitor(view, SimpleNamespace(get_names=list))

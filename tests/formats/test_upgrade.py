@@ -166,7 +166,7 @@ async def test_a_site_that_is_newer_than_its_replicas_is_told_so(tmp_path, port,
     released = await initialize_release(tmp_path, port, RELEASE_0_4_3_COMMIT)
     async with run_released_replica(released, "cluster/replica-1"):
         await released.run_command("admin", "invite", "alpha")
-        with pytest.raises(RequestError, match="client has protocol version '2', and the coordinator has 1"):
+        with pytest.raises(RequestError, match="client has protocol version '3', and the coordinator has 1"):
             await enroll_site("alpha", "alpha")
 
 

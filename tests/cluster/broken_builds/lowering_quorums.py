@@ -1,4 +1,4 @@
-"""A replica that updates a head from any number of sites."""
+"""A replica that updates a head from any two sites. The key holders would not release a single one."""
 
 from msgspec.structs import replace
 
@@ -10,4 +10,4 @@ def prepare_fork():
     @wrap_attribute(planning, "compute_quorums")
     def compute_quorums(original, *arguments):
         quorums = original(*arguments)
-        return replace(quorums, heads=dict.fromkeys(quorums.heads, 1))
+        return replace(quorums, heads=dict.fromkeys(quorums.heads, 2))
