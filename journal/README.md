@@ -151,10 +151,12 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
 - [Reproduction scripts that no longer fitted the fixed programs](adapted-reproductions.md)
 - [A further code of the schema removed a static one](added-code-removed-a-static-one.md)
+- [An added code changed predictions that `admin apply` called preserved](added-code-took-events.md)
 - [A weak task hardly learned the codes that a migration added](added-codes-not-learned.md)
 - [Adding the diagnosis 38.9 deleted 038.9](added-diagnosis-deleted-another.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
+- [Two guesses overruled `--changed-results add`](answer-overruled-by-guesses.md)
 - [A wrong answer passed the checksum, and a correct key holder was blamed](answers-beyond-the-checksum.md)
 - [An append changed the zone and the types of stored times](append-changed-column-types.md)
 - [A correction at 00:00, or of a dated result, left both values](append-corrections-of-dates.md)
@@ -165,6 +167,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Appended subjects never validated](appended-subjects-never-validated.md)
 - [`admin apply` took 40 s on a busy machine](apply-on-a-busy-machine.md)
 - [The audit passed versions that it had not recomputed](audit-recomputation.md)
+- [The audit accepted a changed served model beside a migration's challenger](audit-skipped-served-model.md)
 - [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
 - [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
@@ -245,6 +248,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`apply --dry-run` accepted a removed task with another type](dry-run-accepted-a-changed-task.md)
 - [Durations in hours were read as days](durations-in-another-unit.md)
 - [An export of 0.4.3 changed its scores without a word](earlier-export-after-an-import.md)
+- [An export of 0.4.3 refused a directory whose scores would not change](earlier-export-refused-other-codes.md)
 - [Release 0.4.2 could not read an earlier release's migration](earlier-migrations-unreadable.md)
 - [An earlier release could rotate a cluster's credentials](earlier-release-rotated-credentials.md)
 - [An early promotion served a head of one round](early-promotion-without-a-comparison.md)
@@ -253,6 +257,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
 - [A custom encoder differed in each process](encoder-that-differs-by-process.md)
 - [The encoder was withheld beside a large site, and the cycle converged](encoder-withheld-beside-a-large-site.md)
+- [A batch's journal kept an erased patient's identifier](erased-identifier-in-deleted-ids.md)
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
 - [One evaluation stopped all training](evaluation-stopped-training.md)
@@ -268,7 +273,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Correct sites were told that their labels are wrong](false-label-alarms.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
+- [A FHIR version with only a versionId lost to a stored lastUpdated](fhir-version-kinds.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
+- [A first unit let a new mean and std into the served model](first-unit-hid-a-rescaling.md)
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
@@ -286,6 +293,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
+- [Nightly OMOP exports that were numbered from 1 deleted earlier nights](identifiers-numbered-from-1.md)
 - [The import ignored a column of text results, and merged two wide columns](ignored-text-and-repeated-columns.md)
 - [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)
@@ -300,6 +308,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
 - [A partition of the peer ports was blamed on the key holders](key-holders-lost-in-a-partition.md)
 - [A killed first import could not be completed](killed-first-import.md)
+- [A known file did not complete its dated rows](known-file-completed-no-dated-row.md)
 - [One subject could remove a code that is named like a task](label-code-from-few-subjects.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
@@ -314,8 +323,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
 - [A few long stays made a head diverge](long-stays.md)
-- [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
 - [The offset of a report canceled in a check of drift](loss-change-without-noise.md)
+- [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
 - [Three commands damaged or lost files](lost-files-beside-other-tools.md)
 - [The rounds halt if etcd's leader loses only large packets](lost-large-packets.md)
 - [A command that had taken effect reported only a wrong token](lost-response-before-a-rotation.md)
@@ -326,8 +335,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
 - [A migration changed predictions that it called preserved](migration-changed-predictions.md)
 - [A migration lowered a rare task's skill](migration-dropped-head-states.md)
+- [A migration's version dropped a head's mismatches](migration-dropped-mismatches.md)
 - [A migration that ruined a task raised no alert](migration-hid-a-fall.md)
 - [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
+- [A migration that waited for a quorum committed empty versions without end](migration-waited-without-idling.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [An outage halved the predicted risk for good](miscalibrated-after-an-outage.md)
 - [Cells that the import misread](misread-cells.md)
@@ -423,17 +434,19 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [A restore changed what a tag names, unnoticed](served-after-restore.md)
 - [A copy over the served export mixed two versions](served-copied-export.md)
+- [A corrected std stopped the approved version](served-corrected-std.md)
 - [The server kept rules that the site no longer had](served-former-rules.md)
+- [A migrated version got values in the former unit](served-former-unit.md)
 - [One record of what is served](served-model.md)
 - [Heads were adapted to labels that the version does not predict](served-other-labels.md)
-- [A corrected std stopped the approved version](served-corrected-std.md)
-- [A migrated version got values in the former unit](served-former-unit.md)
 - [A factor for a coming migration changed the approved version's answers](served-premature-factor.md)
 - [A line for a coming rename removed a code from the approved version](served-premature-rename.md)
 - [A thousands separator refused a request](served-thousands-separator.md)
 - [A unit migration changed the approved version's answers](served-unit-migration.md)
 - [The server retained every result text](server-retained-texts.md)
 - [Several weak tasks ended further below a constant than one](several-weak-tasks.md)
+- [A sex that 0.5.0 had stored stayed beside its correction](sex-corrected-after-upgrade.md)
+- [Short absences kept every head stale](short-absences-kept-heads-stale.md)
 - [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
 - [The coordinator saw single sites under masks](single-sites-under-masks.md)
 - [`site audit` reported genuine updates, and passed versions that it had skipped](site-audit-coverage.md)
@@ -509,6 +522,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`verified` = `yes` made a negative flag an occurrence](verified-turned-off-flags.md)
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
+- [Two OMOP stays that started on one date were taken for one](visits-with-one-start.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
 - [A site that withheld all of its tasks spent its budget in validation rounds](withholding-spent-the-budget.md)
 - [A withholding blocked the evidence that would end it](withholding-without-end.md)
