@@ -382,6 +382,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
 - [Every user could read an adapted export](private-exports.md)
+- [What the fixes after 0.5.0 cost in quality](quality-after-the-fixes-of-0.5.0.md)
 - [What the fixes of 0.4.3 cost in the standard experiments](quality-of-0.4.3.md)
 - [The quality of 0.5.0 on one commit, against 0.4.3, and 8 bits against float32](quality-of-0.5.0.md)
 - [A quorum of 1 unmasked a site](quorum-of-one-unmasked-a-site.md)
@@ -398,6 +399,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
+- [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
