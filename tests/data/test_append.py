@@ -740,6 +740,24 @@ def test_an_export_with_later_rows_is_newer_although_its_modification_time_is_ea
     assert read_values(directory) == [(1, 4), (1, 5)]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows the date of the copied export")
+def test_a_missed_export_without_its_modification_time_undoes_no_correction(directory):
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-01-01 08:00,K,50,\n", 3000)
+    assert read_values(directory) == [(1, 5)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a result_id is compared within one subject")
+def test_a_result_that_moves_to_another_subject_leaves_the_first(tmp_path, directory):
+    for subject_id in (1, 2):
+        (path := tmp_path / f"export_{subject_id}.csv").write_text(
+            f"subject_id,time,code,numeric_value,result_id\n{subject_id},2024-01-01 08:00,K,5,R7\n"
+        )
+        import_csv([path], directory, options=ImportOptions(is_append=True, changed_results="replace"))
+    assert read_values(directory) == [(2, 5)]
+
+
 def test_a_missed_export_with_later_events_undoes_no_correction(directory):
     append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
     with contextlib.suppress(DataError):
