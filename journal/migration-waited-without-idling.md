@@ -11,3 +11,5 @@
 A timeout was rejected: a promotion would remove a served head, and a discard would undo the operator's change.
 
 **Tests.** `tests/cluster/test_migration_idling.py`, and `test_a_promotion_in_an_idle_federation_is_validated_before_it_idles_again`.
+
+**A regression of this fix.** A second retest found that the wait for a task without a served head idled too, so its timeout of 12 rounds took about 90 minutes. Idling now starts only after those rounds (`tests/learning/test_migration_timeout.py`).

@@ -10,4 +10,6 @@
 
 **Cost.** Only an empty `code` or a deleted line discards a local code that the version has read.
 
+**Open.** A second retest found that later versions keep the former lines too, although they are trained with the current ones: .188 became .520, with a warning (`tests/serving/test_renamed_local_code.py`). The fix stays, because the earlier fault had no warning, and followed the documented order of a rename.
+
 **Test.** `test_a_line_for_a_coming_migration_changes_no_answer` in `tests/serving/test_answers_around_migrations.py`, and `tests/data/test_version_mapping.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** The decimal mark was resolved from the rows with a text alone.
 
-**Fix.** If a text has a comma before a digit, the resolver also sees the request's numbers that fit only a decimal point. Without such a number, the text is ambiguous, as in an import.
+**A fix that was undone.** The resolver also saw the request's numbers. But a JSON number always has a point, so a heart rate of 80.5 turned a lactate of `1,250` into 1250, and a risk of .047 into .998. A second retest found that.
 
-**Test.** `tests/serving/test_thousands_separators.py`.
+**Open.** The text is refused as ambiguous, also under a code that the version does not read. Refusing only the texts of codes that it reads is left to try.
+
+**Tests.** `tests/serving/test_thousands_separators.py` and `tests/serving/test_decimal_commas.py`.

@@ -306,6 +306,15 @@ def test_an_overlapping_export_corrects_a_result_without_a_question(import_files
     assert read_values(directory) == [4, 5]
 
 
+def test_an_overlap_of_another_code_needs_the_answer(import_files, directory):
+    import_files(["1,2024-01-01 08:00,NA,140", "1,2024-01-01 09:00,K,50"])
+    lines = ["1,2024-01-01 08:00,NA,140", "1,2024-01-01 09:00,K,5"]
+    with pytest.raises(DataError, match="--changed-results replace"):
+        import_files(lines)
+    import_files(lines, changed_results="replace")
+    assert read_values(directory) == [140, 5]
+
+
 def test_a_complete_export_is_not_stored_a_second_time(import_files, directory):
     import_files(
         [

@@ -26,6 +26,8 @@ def skills_without_signal():
 
 
 def test_a_label_without_a_signal_ends_level_with_a_constant(skills_without_signal):
+    lowest_skill, second_lowest_skill = sorted(skills_without_signal)[:2]
+    assert lowest_skill > -0.015 and second_lowest_skill > -0.01
     assert statistics.mean(skills_without_signal) > -0.005
 
 

@@ -11,6 +11,7 @@ from mtfed.admin import invariants
 from mtfed.aggregation.migration import migrate_version
 from mtfed.codec.migration import defer_migration
 from mtfed.data.schema import write_features
+from mtfed.learning.challenger import QUORUM_TIMEOUT_ROUND_COUNT
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.migration.planning import plan_migration
@@ -173,7 +174,7 @@ def test_a_promotion_in_an_idle_federation_is_validated_before_it_idles_again(tm
     migrating.run_rounds(1)
     while not all(federation.state.is_finished(task) for task in TASKS):
         migrating.run_rounds(1)
-    migrating.run_rounds(6, absent_sites=RARE_SITES)
+    migrating.run_rounds(QUORUM_TIMEOUT_ROUND_COUNT + 6, absent_sites=RARE_SITES)
     assert federation.idle_count > 0
     migrating.run_rounds(1)
     assert federation.model.challenger is None

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.planning import plan_round
 from mtfed.aggregation.protection import SitePolicy
 from mtfed.codec import UNCHANGED_STEP_HASH
+from mtfed.learning.challenger import QUORUM_TIMEOUT_ROUND_COUNT
 from mtfed.learning.directive import get_directive
 from mtfed.learning.learner import LabelCounts, Learner
 from mtfed.learning.lifecycle import DEFAULT_LEARNER
@@ -106,7 +107,12 @@ def open_round(
     has_ended = directive.cycle.has_ended and not directive.cycle.next_reason
     is_committed = previous.latest.round_number == previous.round_number
     is_unchanged = is_committed and changed_revision <= previous.planned_revision
-    is_quiet = is_unchanged and (has_ended or directive.state.awaits_migrated_heads)
+    # The wait for a task without a served head has a timeout in rounds, which idling would stretch.
+    is_blocked = (
+        directive.state.awaits_migrated_heads
+        and directive.cycle.comparison_round_count >= QUORUM_TIMEOUT_ROUND_COUNT
+    )
+    is_quiet = is_unchanged and (has_ended or is_blocked)
     quiet_round_count = previous.quiet_round_count + 1 if is_quiet else 0
     can_idle = settings.settings.pace == "continuous" and settings.settings.last_version is None
     if can_idle and quiet_round_count > _QUIET_ROUND_COUNT and not previous.is_idle:

@@ -3,7 +3,6 @@
 A step runs only on the rows that it can change, because a request has milliseconds.
 """
 
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -23,7 +22,7 @@ from mtfed.data.rules.arrays import NULL_TIME, TextCache, create_series
 from mtfed.data.rules.proposals import list_new_zones, list_offsets
 from mtfed.data.rules.records import RULES_FILE, DataRules
 from mtfed.data.rules.zones import HospitalZones
-from mtfed.data.sources.cells import ValueParser, parse_result
+from mtfed.data.sources.cells import ValueParser
 from mtfed.data.sources.csv.table import MISSING_MARKERS
 from mtfed.data.sources.event_files import UNIT_SCHEMA
 from mtfed.data.sources.result_cells import (
@@ -47,8 +46,6 @@ _TIME_RANGE = np.array(TIME_RANGE, "M8[us]")
 _TIME_COLUMNS = ("local_time", "time_kind", "utc_offset_seconds", "time")
 _KNOWN_TIME_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 _TIME_ADVICE = "must be in ISO 8601, such as 2024-01-31T08:15:00+08:00"
-_COMMA_NUMBER = re.compile(r",\d")
-_GROUPED_NUMBER_PATTERN = r"^-?[1-9]\d{0,2}\.\d{3}$"
 
 
 @dataclass(frozen=True)
@@ -133,8 +130,6 @@ class PatientImporter:
             "unit": rows["unit"],
         }
         frame, liter_codes = parse_results(pl.DataFrame(columns), values, FileSummary(_PATH)), []
-        if any(_COMMA_NUMBER.search(text) for text in texts if text):
-            _observe_decimal_points(events, values)
         if FLAG_OR_LITERS in frame["unit"]:
             results = pl.concat(
                 [events.drop_nulls("numeric_value").select("code", "unit"), self._stored_units]
@@ -190,15 +185,6 @@ class PatientImporter:
             "Give both a known_time, or send only the one that applies",
         )
         return remove_superseded_rows(rows, stated).drop("batch")
-
-
-def _observe_decimal_points(events: pl.DataFrame, values: ValueParser) -> None:
-    """As in a file, a `numeric_value` such as 2.9 shows that the comma of `12,000` groups thousands."""
-    value = pl.col("value")
-    rows = events.select(line=pl.row_index() + 1, name="code", value="number_text")
-    rows = rows.filter(value.str.contains(".", literal=True), ~value.str.contains(_GROUPED_NUMBER_PATTERN))
-    rows = rows.unique("name", keep="first", maintain_order=True)
-    values.observe_values(FileSummary(_PATH), values.parse_values(rows, "numeric_value", parse_result))
 
 
 def _read_texts(name: str, cells: Sequence[str | None]) -> pl.Series:

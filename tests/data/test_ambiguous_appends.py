@@ -1,0 +1,114 @@
+"""Appends that lose an OMOP visit or keep a corrected row."""
+
+import contextlib
+
+import pytest
+
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions
+from mtfed.protocol.errors import DataError
+from tests.data.samples import list_events
+from tests.support.open_bugs import mark_open_bug
+
+EVENT_HEADER = "subject_id,time,code,numeric_value\n"
+OMOP_HEADERS = {
+    "visit_occurrence": "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_end_date,"
+    "discharged_to_concept_id\n",
+    "condition_occurrence": "condition_occurrence_id,person_id,condition_concept_id,condition_start_date,"
+    "condition_type_concept_id,visit_occurrence_id\n",
+    "measurement": "measurement_id,person_id,measurement_concept_id,measurement_date,value_as_number\n",
+}
+SHORT_STAY, FATAL_STAY = "7,1,9201,2024-05-01,2024-05-01,0\n", "8,1,9201,2024-05-01,2024-05-09,4216643\n"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "meds"
+
+
+@pytest.fixture
+def append_export(tmp_path, directory):
+    """`content` is the lines of a CSV file, or those of OMOP tables by name."""
+
+    def run_import(content, **options):
+        path = tmp_path / f"export_{len(list(tmp_path.iterdir()))}"
+        if isinstance(content, str):
+            (path := path.with_suffix(".csv")).write_text(EVENT_HEADER + content)
+        else:
+            path.mkdir()
+            for name, lines in content.items():
+                (path / f"{name}.csv").write_text(OMOP_HEADERS[name] + lines)
+        source_format = {str: "table", dict: "omop"}[type(content)]
+        import_csv(
+            [path], directory, options=ImportOptions(source_format=source_format, is_append=True, **options)
+        )
+
+    return run_import
+
+
+@mark_open_bug("a visit of another identifier is matched with any open visit of its concept and date")
+@pytest.mark.parametrize("answer", [None, "add"])
+def test_the_end_of_another_stay_releases_no_diagnosis_of_an_open_stay(append_export, directory, answer):
+    diagnosis = "1,1,320128,2024-05-01,32821,8\n"
+    append_export({"visit_occurrence": "8,1,9201,2024-05-01,,0\n", "condition_occurrence": diagnosis})
+    with contextlib.suppress(DataError):  # The import may ask instead.
+        append_export({"visit_occurrence": SHORT_STAY}, changed_results=answer)
+    assert [time.year for _, time, *_ in list_events(directory, "OMOP//320128")] == [9999]
+
+
+@mark_open_bug("the stored answer about results also replaces a visit of another identifier and end")
+def test_a_second_stay_of_one_date_removes_no_fatal_discharge(append_export, directory):
+    append_export({"visit_occurrence": FATAL_STAY}, changed_results="replace")
+    with contextlib.suppress(DataError):
+        append_export({"visit_occurrence": SHORT_STAY})
+    assert list_events(directory, "HOSPITAL_DISCHARGE//DIED")
+
+
+@mark_open_bug("an equal end outranks another identifier, also under add")
+def test_a_second_outpatient_visit_of_one_date_is_added(append_export, directory):
+    for number in (7, 8):
+        append_export(
+            {"visit_occurrence": f"{number},1,9202,2024-05-01,2024-05-01,0\n"}, changed_results="add"
+        )
+    assert len(list_events(directory, "OUTPATIENT_VISIT")) == 2
+
+
+@pytest.mark.parametrize(
+    "other_correction",
+    ["", pytest.param("1,1,320128,2024-04-20,32817,\n", marks=mark_open_bug("one vote clears all ids"))],
+)
+def test_a_correction_of_another_row_leaves_a_new_row_correctable(append_export, directory, other_correction):
+    for lines in (
+        "1,1,201826,2024-05-01,32817,\n",
+        f"{other_correction}2,2,201826,2024-05-02,32817,\n",
+        "2,2,320128,2024-05-02,32817,\n",
+    ):
+        append_export({"condition_occurrence": lines}, changed_results="replace")
+    assert [code for subject, _, code, _ in list_events(directory) if subject == 2] == ["OMOP//320128"]
+
+
+@mark_open_bug("only rows of the same subject show that the identifiers are keys")
+def test_a_complete_export_corrects_the_dates_and_outcome_of_an_only_stay(append_export, directory):
+    others = "".join(f"{subject},{subject},9201,2024-05-01,2024-05-03,0\n" for subject in range(2, 50))
+    for stay in ("1,1,9201,2024-04-01,2024-04-09,4216643\n", "1,1,9201,2024-05-01,2024-05-09,0\n"):
+        append_export({"visit_occurrence": stay + others}, changed_results="replace")
+    assert not list_events(directory, "HOSPITAL_DISCHARGE//DIED")
+
+
+@mark_open_bug("add also applies to a complete export")
+def test_a_complete_renumbered_export_corrects_a_result_under_add(append_export, directory):
+    rows = ["1,3016723,2024-05-01 08:10,4", "1,3016723,2024-05-01 09:10,50"]
+    for export in (rows, ["2,3016723,2024-05-02 08:10,1", rows[0], "1,3016723,2024-05-01 09:10,5"]):
+        lines = "".join(f"{number},{row}\n" for number, row in enumerate(export, 1))
+        append_export({"measurement": lines}, changed_results="add")
+    assert [value for subject, *_, value in list_events(directory) if subject == 1] == [4, 5]
+
+
+@mark_open_bug("an overlap needs an earlier result of the same import")
+def test_a_complete_export_corrects_a_daily_result_without_a_question(append_export, directory):
+    first = "1,2024-01-01 08:10,K,4\n"
+    append_export(first)
+    for value in (50, 5):
+        with contextlib.suppress(DataError):
+            append_export(f"{first}1,2024-01-02 07:10,HR,80\n1,2024-01-02 08:10,K,{value}\n")
+    assert [value for *_, value in list_events(directory, "K")] == [4, 5]
