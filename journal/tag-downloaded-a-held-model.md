@@ -10,5 +10,6 @@
 The tag waits until the site's own catch-up has passed its version, so that a new site does not download one snapshot twice.
 
 **Tests.** `test_a_tag_of_a_held_model_downloads_no_weights` and `test_a_tag_of_an_early_version_starts_from_the_held_initial_weights`. In the reproduction a slow site downloads 0.0 MB, where it downloaded 8.4 MB.
+A new site may now build a tag from the snapshot of its own catch-up, so `test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments` became a race. It sets its tag after the catch-up, with the same assertions.
 
 **What remains.** A site keeps no earlier trained models, so a tag of one downloads its steps or its snapshot.

@@ -202,9 +202,10 @@ async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_f
     federation = await start_federation(last_version=66)
     federation.start_site(await federation.enroll_site())
     await federation.wait_for_version(66)
-    await federation.admin.set_tag("clinical", 65)
     state = await federation.enroll_site("beta")
     federation.start_site(state)
+    await wait_for_retention(state, "installed", 66)  # Until then, the tag could start from its version 64.
+    await federation.admin.set_tag("clinical", 65)
     await wait_for_retention(state, "tagged", 65)
     assert await check_export(federation, state, tag="clinical") == 65
     ranges = [
