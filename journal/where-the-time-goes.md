@@ -233,3 +233,8 @@ Three runs of each size at 222eec16, in turn, on 13 machines of family 25 with A
 
 The earlier relay of the envelopes gained nothing measurable: the one run before it had 7.5 and 18.4 s. At 5,000 sites, a round with a late seal commits 1 s later, and one with an early seal up to 6 s later.
 So the key holders' envelopes, which share the replicas' links with the uploads, end at about the same time either way. On one idle 32-core machine, an earlier commit had 16.1 to 19.2 s, and at most 3.7 GB with shared pages counted once.
+
+## After the fixes of 0.5.0
+
+The question for separate machines: the fixes changed when a round is sealed, which sites it awaits, and what the heads' sums contain. Did they lengthen the round of 240 real "40m" sites, and which phase is now furthest from its limit?
+One machine has cores for 24 such sites, whose round has no tail. The smallest cluster has a core for each site and three replicas, and 13 rounds answer it.
