@@ -1,6 +1,6 @@
 """A site's time in each phase of a round. See journal/integer-kernel.md.
 
-python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 1.1] [--thread-count 4]
+python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--pace fixed] [--thread-count 4]
 
 `NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2,+fma` selects the AVX2 kernel of "40m", and
 `NUMBA_CPU_NAME=generic` its float32 path. Both also slow the codec's kernels.
@@ -8,7 +8,7 @@ python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-s
 
 import argparse
 import contextlib
-import functools
+import json
 import pkgutil
 import statistics
 import time
@@ -28,8 +28,6 @@ from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, ResourceSettings
-from mtfed.site.rounds.training import SiteTrainer
-from mtfed.updates.target_time import compute_target_seconds
 
 PHASES = {
     "Pending change": "mtfed.model.training.head_statistics:compute_training_encoder",
@@ -87,24 +85,24 @@ def read_resident_megabytes(field: str) -> float:
 
 def measure_site(cohort: Cohort, site_id: str, options: argparse.Namespace) -> list[str]:
     dataset, layout = cohort.sites[site_id], cohort.definition.layout
-    tasks = {name: task for name, task in cohort.settings.tasks.items() if name in dataset.training.labels}
     federation = InProcessFederation(
         cohort.definition,
         cohort.initial_model,
-        settings=msgspec.structs.replace(cohort.settings, tasks=tasks, pace="continuous"),
+        settings=msgspec.structs.replace(cohort.settings, pace=options.pace),
         datasets={site_id: dataset},
-        policy=Policy(minimum_subject_count=0, permitted_encoder=cohort.definition.encoder),
+        policy=Policy(permitted_encoder=cohort.definition.encoder),
     )
     trainer = federation._trainers[site_id]  # noqa: SLF001  An in-process site has one thread.
     resources = ResourceSettings(thread_count=options.thread_count, device="cpu")
     trainer.configuration = msgspec.structs.replace(trainer.configuration, resources=resources)
+    counts = json.loads((options.cohort_directory / "cohort.json").read_bytes())["label_counts"]
+    # The other sites are members, because the plan's steps and row limits depend on them.
+    federation.label_counts = counts | federation.label_counts
+    federation._trainers = dict.fromkeys(counts, trainer)  # noqa: SLF001
     plan = federation.open_round()
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
     federation.model = codec.apply_step(layout, cohort.initial_model, step)
-    run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=options.upload_seconds)
-    target_seconds = compute_target_seconds(layout, plan.code, member_count=len(cohort.sites))
-    plan = msgspec.structs.replace(plan, target_seconds=target_seconds)
-    with time_phases(seconds), mock.patch.object(SiteTrainer, "run_round", run_round):
+    with time_phases(seconds):
         for _ in range(1 + options.repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
             start, megabytes = time.process_time(), read_resident_megabytes("VmRSS")
@@ -127,7 +125,7 @@ if __name__ == "__main__":
     parser.add_argument("--encoder", default="40m")
     parser.add_argument("--quantiles", type=float, nargs="+", default=[0, 0.5, 1], help="of the sites' sizes")
     parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--upload-seconds", type=float, help="apply the row budget of a link this slow")
+    parser.add_argument("--pace", default="continuous", help="fixed has no row limits")
     parser.add_argument("--thread-count", type=int, default=1)
     options = parser.parse_args()
     loaded = load_cohort(options.cohort_directory, encoder=options.encoder)

@@ -130,7 +130,6 @@ def count_rounds(
     seed: int = 1,
     round_count: Annotated[int, typer.Option(min=1)] = 22,
     first_scored_version: Annotated[int, typer.Option(min=1)] = 5,
-    seconds_per_row: Annotated[float, typer.Option(help="Of a forward pass at every site.")] = 0.00035,
     process_count: int = count_usable_cpus(),
 ) -> None:
     """Print each version's margins over the target, from a federation in one process."""
@@ -147,7 +146,7 @@ def count_rounds(
         process_count=process_count,
     )
     scores = msgspec.json.decode(target.read_bytes(), type=Target)
-    curve = train_versions(run, cohort_directory, pace=pace, seconds_per_row=seconds_per_row)
+    curve = train_versions(run, cohort_directory, pace=pace)
     print_table(
         ["Version", "Tasks at target", "Mean margin", "Worst margin"],
         [[evaluation.version, *describe_margins(evaluation, scores)] for evaluation in curve],

@@ -9,8 +9,8 @@ from mtfed.learning.directive import get_directive
 from mtfed.learning.linear_path import RESIDUAL_ROW
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.training import held_out_sums
-from mtfed.model.training.row_budget import RowBudget, RowLimits
+from mtfed.model.training import held_out_sums, trainer
+from mtfed.updates import assignments
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -67,7 +67,8 @@ def test_a_slow_sites_residual_embeds_only_the_rows_of_its_budget_and_still_lear
         return compute_outputs(*arguments, rows=rows)
 
     monkeypatch.setattr(held_out_sums, "compute_outputs", count_rows)
-    monkeypatch.setattr(RowBudget, "select_limits", lambda *_, **__: RowLimits(head_fraction=0.5))
+    monkeypatch.setattr(trainer, "compute_head_subject_limit", lambda _: 900)
+    monkeypatch.setattr(assignments, "select_sample_fractions", lambda *_: {"days": 0.5, "rare": 0.5})
     datasets = [create_ward_rows(seed % 2, 1000, seed) for seed in range(2)]
     federation = create_federation(tmp_path, {"days": REGRESSION, "rare": BINARY}, datasets)
     finish_cycle(federation)

@@ -27,7 +27,7 @@ def test_a_small_transfer_leaves_the_link_unknown():
     assert link.kilobits_per_second is None
 
 
-def test_only_a_measured_link_takes_time_from_the_row_budget():
+def test_only_a_measured_link_has_a_transfer_time():
     assert [create_link(megabits).get_best_seconds(500_000) for megabits in (None, 1, 10)] == [0, 4, 0.4]
 
 

@@ -47,6 +47,7 @@ from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.updates.codes import compute_pace_gain, plan_code, select_downlink_bits
 from mtfed.updates.ranges import bound_range, compute_path_ranges
+from mtfed.updates.row_limits import add_row_limits
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.target_time import compute_target_seconds
 
@@ -230,7 +231,8 @@ def plan_round(
     )
     if key_holders is not None:
         plan = replace(plan, masking=_plan_masking(definition, plan, key_holders, pooled_tasks))
-    return bound_range(_add_members(plan, context, directive, policies, pooled_tasks))
+    plan = _add_members(plan, context, directive, policies, pooled_tasks)
+    return bound_range(add_row_limits(plan, definition.layout))
 
 
 def _list_robust_tasks(

@@ -50,7 +50,7 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
         limit = min(site_factor, event_count / _EVENTS_PER_FACTOR, MAXIMUM_STEP_FACTOR)
     is_continuous = settings.pace == "continuous"
     seconds = _CONTINUOUS_SECONDS if is_continuous else _DEADLINE_FRACTION * settings.deadline_seconds
-    time_factor = seconds / _estimate_seconds(context.definition.layout, settings.training)
+    time_factor = seconds / estimate_step_seconds(context.definition.layout, settings.training)
     if (factor := max(int(min(limit, time_factor)), 1)) != state.step_factor:
         directive = replace(directive, state=replace(state, step_factor=factor, expected_rms=UNSET))
     if factor == 1:
@@ -71,10 +71,10 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
 
 def compute_added_seconds(layout: Layout, settings: TrainingSettings, step_factor: int) -> float:
     """Return how much longer a round at continuous pace may take, so that its batches stay full."""
-    return 0.0 if step_factor == 1 else step_factor * _estimate_seconds(layout, settings)
+    return 0.0 if step_factor == 1 else step_factor * estimate_step_seconds(layout, settings)
 
 
-def _estimate_seconds(layout: Layout, settings: TrainingSettings) -> float:
+def estimate_step_seconds(layout: Layout, settings: TrainingSettings) -> float:
     """Return one core's time for `step_count` full batches."""
     return _count_rows(settings) * (_ROW_SECONDS + layout.parameter_count / _PARAMETER_ROWS_PER_SECOND)
 

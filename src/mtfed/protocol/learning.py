@@ -182,6 +182,10 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The label's weight in a target of the local steps. The incumbent's prediction has the rest."""
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
+    batch_size_limit: PositiveCount | None = None
+    """The most rows of a local step, if that is less than `training` allows."""
+    sample_fractions: dict[Name, Fraction] = {}
+    """The factor on the size limits of a task's head sample and validation rows. The default is 1."""
     extra_fields: ExtraFields = {}
     label_checks: dict[OutputName, LabelCheck] = {}
     """It also has the tasks that the site withholds."""

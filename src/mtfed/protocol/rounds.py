@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, UnsetType
 from mtfed.protocol.base import (
     Count,
     Digest,
+    Fraction,
     Name,
     NonNegative,
     Positive,
@@ -88,6 +89,10 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """For each task whose linear path has a gradient in this round, a bound on each value of its sum."""
     target_seconds: Positive | None = None
     """See `Assignment`."""
+    batch_size_limit: PositiveCount | None = None
+    """See `TrainingDirective`."""
+    sample_fractions: dict[Name, Fraction] = {}
+    """For each task with smaller samples, the lowest entry of any site's `TrainingDirective`."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     budget_only_tasks: tuple[Name, ...] = ()

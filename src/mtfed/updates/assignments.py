@@ -13,6 +13,7 @@ from mtfed.protocol.label_checks import LabelCheck
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.outputs import get_task_name
 from mtfed.protocol.rounds import Assignment, Member, RoundPlan
+from mtfed.updates.row_limits import select_sample_fractions
 
 
 def get_member(plan: RoundPlan, site_id: str) -> Member:
@@ -55,6 +56,8 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
         encoder_noise_variances={task: plan.encoder_noise_variances[task] for task in shares if plan.code},
         capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
+        batch_size_limit=plan.batch_size_limit,
+        sample_fractions=select_sample_fractions(plan, member),
         extra_fields={
             task: fields for task, fields in get_directive(plan).extra_fields.items() if task in shares
         },

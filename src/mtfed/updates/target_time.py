@@ -4,7 +4,7 @@ from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import UplinkCode
 
-TRANSFER_FACTOR = 1.4
+_TRANSFER_FACTOR = 1.4
 """A step and an assignment have about 40% of the size of an update."""
 
 _TRAINING_SECONDS = 1.2
@@ -20,6 +20,11 @@ _LARGE_MEMBER_COUNT = 100
 def compute_target_seconds(layout: Layout, code: UplinkCode | None, *, member_count: int) -> float:
     seconds = _SCORING_SECONDS
     if code is not None:
-        size = reduce_layout(layout, code.subspace).parameter_count * code.bits / 8 / (1 + code.is_halved)
-        seconds = _TRAINING_SECONDS + TRANSFER_FACTOR * size / _SLOW_BYTES_PER_SECOND
+        seconds = _TRAINING_SECONDS + estimate_transfer_seconds(layout, code)
     return seconds * max(_LARGE_MEMBER_COUNT / max(member_count, 1), 1)
+
+
+def estimate_transfer_seconds(layout: Layout, code: UplinkCode) -> float:
+    """Return the time of a round's download and upload at 1 Mbps."""
+    size = reduce_layout(layout, code.subspace).parameter_count * code.bits / 8 / (1 + code.is_halved)
+    return _TRANSFER_FACTOR * size / _SLOW_BYTES_PER_SECOND

@@ -49,22 +49,24 @@ class EmbeddingCache:
         return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]
 
 
-def draw_head_sample(context: RoundContext, generator: np.random.Generator, fraction: float) -> Sample:
+def draw_head_sample(context: RoundContext, generator: np.random.Generator) -> Sample:
     directive = context.directive
     row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
-    return context.sampler.draw_head_sample(row_ratios, generator, context.sample_minimum, fraction)
+    return context.sampler.draw_head_sample(
+        row_ratios, generator, context.sample_minimum, directive.sample_fractions
+    )
 
 
-def split_head_sample(
-    context: RoundContext, sample: Sample, embeddings: Tensor, fraction: float
-) -> dict[str, HeadRows]:
+def split_head_sample(context: RoundContext, sample: Sample, embeddings: Tensor) -> dict[str, HeadRows]:
     """Without a `class_minimum` the targets need no embeddings, so `embeddings` may have no columns."""
     targets, dataset = compute_head_targets(context, sample, embeddings), context.dataset.training
     samples = {}
     for index, name in enumerate(context.directive.loss_weights):
         rows = np.flatnonzero(sample.weights[:, index])
         samples[name] = HeadRows(
-            expansion_factor=context.sampler.compute_expansion_factor(name, fraction),
+            expansion_factor=context.sampler.compute_expansion_factor(
+                name, context.directive.sample_fractions
+            ),
             embeddings=embeddings[rows],
             targets=targets[rows, index],
             weights=torch.from_numpy(sample.weights[rows, index]),

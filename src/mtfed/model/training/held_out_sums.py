@@ -153,16 +153,20 @@ def _draw_rows(
 def _score_heads(context: RoundContext, states: Mapping[str, PathState], rows: SubjectRows) -> Tensor:
     """Return `[row_count, len(states)]`: the base version's head outputs, or NaN where no residual reads one.
 
-    Beyond `residual_row_limit`, the residuals train on a random part of the subjects. Those stand only for
+    Under `sample_fractions`, a residual trains on as many subjects as its head. Those stand only for
     themselves, because an expansion would multiply the noise, which already limits a residual.
     """
+    directive, compute_factor = context.directive, context.sampler.compute_expansion_factor
+    subject_ids = context.dataset.training.subject_ids[rows.rows]
+    draws = KeyedNoise(derive_key(context.key, "residual"), subject_ids).draw_uniform()
     outputs = torch.full((len(rows.rows), len(states)), torch.nan)
-    columns = [name in states and states[name].residual_annealing > 0 for name in context.statistics]
-    indexes = np.flatnonzero(~rows.targets[:, columns].isnan().all(1).numpy())
-    if len(indexes) > context.residual_row_limit:
-        subject_ids = context.dataset.training.subject_ids[rows.rows[indexes]]
-        draws = KeyedNoise(derive_key(context.key, "residual"), subject_ids).draw_uniform()
-        indexes = indexes[draws * len(indexes) < context.residual_row_limit]
+    is_read = np.zeros(outputs.shape, bool)
+    for index, (name, state) in enumerate(states.items()):
+        if state.residual_annealing > 0:
+            is_drawn = ~rows.targets[:, list(context.statistics).index(name)].isnan().numpy()
+            fraction = compute_factor(name) / compute_factor(name, directive.sample_fractions)
+            is_read[:, index] = is_drawn & (draws < fraction)
+    indexes = np.flatnonzero(is_read.any(1))
     if len(indexes):
         model = Model(context.inputs.base.encoder, context.inputs.base.heads)
         outputs[indexes] = torch.from_numpy(
@@ -170,7 +174,7 @@ def _score_heads(context: RoundContext, states: Mapping[str, PathState], rows: S
                 context.encoder, model, states, context.dataset.training.features, rows=rows.rows[indexes]
             )
         )
-    return outputs
+    return outputs.where(torch.from_numpy(is_read), torch.nan)
 
 
 def _assign_folds(context: RoundContext, dataset: Dataset, rows: SubjectRows) -> Tensor:

@@ -47,8 +47,6 @@ class LocalRound:
     """The site's only state between rounds. The trainer updates it."""
     noise_limit: float = math.inf
     """The largest RMS of the noise in the encoder's delta, in step scales."""
-    target_time: float = math.inf
-    """A large site draws fewer rows, so as to finish at about this `time.monotonic`."""
     deadline: float = math.inf
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     assigned_seconds: float = math.inf
@@ -57,8 +55,6 @@ class LocalRound:
     """It is called after every batch."""
     send_delta: Callable[[TrainingResult], None] | None = None
     """A large site calls it after its local steps, if the tasks' terms can wait. They are still zeros."""
-    upload_seconds: float = 0.0
-    """The time that the delta's upload takes, in which such a site computes those terms."""
 
     @property
     def served(self) -> Model:
@@ -97,8 +93,6 @@ class RoundContext:
     """For each task of the directive's `loss_weights`."""
     cached_results: dict[object, Any] = field(repr=False)
     """They last as long as the trainer and its data."""
-    residual_row_limit: float = math.inf
-    """The linear residuals embed about this many rows at most. A `RowBudget` sets it."""
 
     def compute_once(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         """Return `function(dataset.training, *arguments)`, which is too slow to repeat in each round."""

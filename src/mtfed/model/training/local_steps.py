@@ -3,7 +3,6 @@
 import math
 import time
 from collections.abc import Callable
-from dataclasses import replace
 
 import numpy as np
 import torch
@@ -23,10 +22,8 @@ from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.local_tasks import create_local_task
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
-from mtfed.model.training.row_budget import PROBE_ROW_COUNT, RowBudget, RowLimits
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, mix_incumbent_predictions, scale_labels
-from mtfed.model.training.validation import count_validation_rows
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Subspace
 from mtfed.runtime.allocator import release_free_memory
@@ -42,7 +39,6 @@ def train_locally(
     context: RoundContext,
     subspace: Subspace,
     generator: np.random.Generator,
-    row_budget: RowBudget,
     *,
     add_other_terms: Callable[[RoundContext], None],
 ) -> TrainingResult:
@@ -50,44 +46,37 @@ def train_locally(
     encoder, sampler, settings = context.encoder, context.sampler, context.directive.training
     cache = EmbeddingCache(encoder, context.inputs.base, context.features)
     send_delta = None if context.class_minimum else context.inputs.send_delta
-    limits = _select_limits(context, cache, row_budget, context.inputs.upload_seconds if send_delta else 0.0)
-    with row_budget.measure_speed(encoder.module):
-        sample = draw_head_sample(context, generator, limits.head_fraction)
-        embeddings = (
-            cache.embed_rows(sample.rows) if context.class_minimum else torch.empty(len(sample.rows), 0)
-        )
-        samples = split_head_sample(context, sample, embeddings, limits.head_fraction)
-        tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
-        subject_count = max(sampler.subject_counts[name] for name in samples)
-        scale = compute_site_scale(subject_count, settings, limits.batch_size)
-        heads = TrainingHeads(
-            tasks,
-            learning_rate=scale.head_fraction * settings.head_learning_rate,
-            embedding_norm=context.directive.embedding_norm,
-            local_fraction=scale.local_fraction,
-        )
-        coefficients, largest_step_sum, noise_rms = _train_encoder(
-            context, subspace, scale, heads, generator, cache, limits.batch_size
-        )
-        head_deltas = heads.heads - torch.stack([task.training_head for task in tasks])
-        delta_bounds = heads.compute_delta_bounds(settings.head_learning_rate)
-        result = TrainingResult(
-            tasks=context.statistics,
-            coefficients=coefficients,
-            is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
-            step_scales=encoder.get_step_scales(subspace),
-            largest_step_sum=largest_step_sum,
-            largest_noise_rms=noise_rms,
-        )
-        if send_delta:
-            send_delta(result)
-        if not context.class_minimum:
-            samples = split_head_sample(context, sample, cache.embed_rows(sample.rows), limits.head_fraction)
-    if limits.head_fraction < 1:
-        row_limit = limits.head_fraction * sampler.estimate_head_row_count()
-        context = replace(context, residual_row_limit=row_limit)
-    with row_budget.measure_fixed_work():
-        add_other_terms(context)
+    batch_size_limit = context.directive.batch_size_limit or math.inf
+    sample = draw_head_sample(context, generator)
+    embeddings = cache.embed_rows(sample.rows) if context.class_minimum else torch.empty(len(sample.rows), 0)
+    samples = split_head_sample(context, sample, embeddings)
+    tasks = [create_local_task(context, name, rows) for name, rows in samples.items()]
+    subject_count = max(sampler.subject_counts[name] for name in samples)
+    scale = compute_site_scale(subject_count, settings, batch_size_limit)
+    heads = TrainingHeads(
+        tasks,
+        learning_rate=scale.head_fraction * settings.head_learning_rate,
+        embedding_norm=context.directive.embedding_norm,
+        local_fraction=scale.local_fraction,
+    )
+    coefficients, largest_step_sum, noise_rms = _train_encoder(
+        context, subspace, scale, heads, generator, cache, batch_size_limit
+    )
+    head_deltas = heads.heads - torch.stack([task.training_head for task in tasks])
+    delta_bounds = heads.compute_delta_bounds(settings.head_learning_rate)
+    result = TrainingResult(
+        tasks=context.statistics,
+        coefficients=coefficients,
+        is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
+        step_scales=encoder.get_step_scales(subspace),
+        largest_step_sum=largest_step_sum,
+        largest_noise_rms=noise_rms,
+    )
+    if send_delta:
+        send_delta(result)
+    if not context.class_minimum:
+        samples = split_head_sample(context, sample, cache.embed_rows(sample.rows))
+    add_other_terms(context)
     for index, (name, rows) in enumerate(samples.items()):
         add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
         if context.minimum_subject_count:
@@ -95,22 +84,6 @@ def train_locally(
     if cache.row_count >= _LARGE_SAMPLE_SIZE:
         release_free_memory()
     return result
-
-
-def _select_limits(
-    context: RoundContext, cache: EmbeddingCache, row_budget: RowBudget, overlap_seconds: float
-) -> RowLimits:
-    head_row_count, target_time = context.sampler.estimate_head_row_count(), context.inputs.target_time
-    if target_time < math.inf and row_budget.needs_probe(head_row_count):
-        with row_budget.measure_speed(context.encoder.module):
-            list(cache.iterate_embeddings(np.arange(PROBE_ROW_COUNT)))
-    return row_budget.select_limits(
-        target_time - time.monotonic(),
-        context.directive.training,
-        head_row_count,
-        validation_row_count=count_validation_rows(context),
-        overlap_seconds=overlap_seconds,
-    )
 
 
 def _train_encoder(

@@ -72,7 +72,7 @@ class SiteScale:
 def compute_site_scale(
     subject_count: int, settings: TrainingSettings, batch_size_limit: float = math.inf
 ) -> SiteScale:
-    """The gain also makes up for the shorter steps of batches that a `RowBudget` limits."""
+    """The gain also makes up for the shorter steps of batches that `batch_size_limit` reduces."""
     full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
     local_fraction = min(subject_count / full_count, 1)
     batch_fraction = min(local_fraction, batch_size_limit / (MAXIMUM_BATCH_FACTOR * settings.batch_size))
@@ -145,39 +145,32 @@ class RowSampler:
         counts = self.row_counts[task]
         return limit_row_counts(counts, row_ratio or estimate_row_ratio(counts))
 
-    def estimate_head_row_count(self) -> float:
-        """Return the approximate size of a whole head sample for all tasks."""
-        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * len(self.index))
-        return min(self._head_subject_limit / len(self.index), 1) * row_count
-
-    def compute_expansion_factor(self, task: str, fraction: float = 1.0) -> float:
+    def compute_expansion_factor(self, task: str, fractions: Mapping[str, float] = {}) -> float:
         """Return how many of the task's subjects one subject of a head sample stands for, at most.
 
-        It does not depend on the labels.
+        It does not depend on the labels. `fractions` are the directive's `sample_fractions`.
         """
-        count = self.task_subject_counts[task]
-        return max(
-            count / max(fraction * min(count, self._head_subject_limit), _MINIMUM_HEAD_SUBJECT_COUNT), 1
-        )
+        limit = max(fractions.get(task, 1) * self._head_subject_limit, _MINIMUM_HEAD_SUBJECT_COUNT)
+        return max(self.task_subject_counts[task] / limit, 1)
 
     def draw_head_sample(
         self,
         row_ratios: Mapping[str, float],
         generator: np.random.Generator,
         minimum_subject_count: int,
-        fraction: float = 1.0,
+        fractions: Mapping[str, float] = {},
     ) -> Sample:
         """Return distinct rows for the heads' terms. A task's weights estimate those of `row_weights`.
 
         `row_ratios` has the federation's row ratio for each task. While that is 0, every subject has the
-        weight 1: the site's own ratio would let one subject change all terms. `fraction` reduces the sample.
+        weight 1: the site's own ratio would let one subject change all terms.
         The weights are divided by `compute_expansion_factor`, because the bound on a subject's term would
         clip larger ones. A task's rows do not depend on the other tasks.
         """
         subject_draws, row_key = generator.random(len(self.index)), int(generator.integers(2**63))
         tasks, selections, initial_state = row_ratios, [], generator.bit_generator.state
         for task, row_ratio in row_ratios.items():
-            factor, parts, weights = self.compute_expansion_factor(task, fraction), [], []
+            factor, parts, weights = self.compute_expansion_factor(task, fractions), [], []
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
             row_counts = self.row_counts[task].clip(min=1)
             kept_fractions = self.count_weighted_rows(task, row_ratio) / row_counts

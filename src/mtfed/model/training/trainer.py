@@ -17,7 +17,6 @@ from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
 from mtfed.model.training.path_terms import compile_path_kernel
 from mtfed.model.training.revisions import add_revision_flags
-from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
 from mtfed.model.training.training_features import TrainingFeatures
@@ -38,7 +37,7 @@ SUM_FUNCTIONS: list[SumFunction] = [
 
 
 class LocalTrainer:
-    """Trains on one site's data. Between rounds it keeps its measured speed, and no copy of the model.
+    """Trains on one site's data. Between rounds it keeps no copy of the model.
 
     `secret_seed` and the round determine the rows that it draws and its noise, so the coordinator knows
     neither. Whatever the directive, each class of each task trains on `minimum_subject_count` subjects and
@@ -66,7 +65,6 @@ class LocalTrainer:
         if budget is None:
             self._encoder.controls.compile_kernels(self._encoder.device)
             compile_path_kernel()
-        self._row_budget = RowBudget()
         self._initial_training, self._interval_labels = dataset.training, interval_labels
         self._task_subject_counts, self._task_validation_counts = task_subject_counts, task_validation_counts
         self._secret_seed = secret_seed
@@ -105,11 +103,7 @@ class LocalTrainer:
                     _add_sums_and_reports(context)
                     return create_untrained_result(context.statistics)
                 return train_locally(
-                    context,
-                    inputs.subspace,
-                    generator,
-                    self._row_budget,
-                    add_other_terms=_add_sums_and_reports,
+                    context, inputs.subspace, generator, add_other_terms=_add_sums_and_reports
                 )
 
     def _create_context(self, inputs: LocalRound) -> RoundContext:

@@ -79,6 +79,7 @@ def add_validation_statistics(context: RoundContext) -> None:
         context.dataset.validation,
         secret_seed=context.secret_seed if context.minimum_subject_count else None,
         subject_limits={name: _select_subject_limit(context, name) for name in scored_tasks},
+        row_limits={name: _select_row_limit(context, name) for name in scored_tasks},
     )
     for name, report in reports.items():
         if report is None:
@@ -157,17 +158,19 @@ def sample_validation_subjects(
 
 
 def _select_subject_limit(context: RoundContext, task: str) -> int:
-    """The limit is a power of two, so that a sample seldom changes, and never by a few subjects."""
     total_count = _REPORT_FACTOR * compute_head_subject_limit(context.encoder.layout.parameter_count)
-    count = max(total_count // context.directive.noise_site_counts[task], _MINIMUM_SUBJECT_LIMIT)
-    return 1 << (count.bit_length() - 1)
+    return _round_down(max(total_count // context.directive.noise_site_counts[task], _MINIMUM_SUBJECT_LIMIT))
 
 
-def count_validation_rows(context: RoundContext) -> int:
-    """Return about how many rows `add_validation_statistics` scores."""
-    scopes = (context.directive.validation_scopes.get(name, "report") for name in context.statistics)
-    is_reporting = context.reports_metrics and "report" in scopes
-    return is_reporting * min(context.dataset.validation.row_count, MAXIMUM_VALIDATION_ROW_COUNT)
+def _select_row_limit(context: RoundContext, task: str) -> int:
+    """An incumbent's report has all rows, because it is made once, and later ones are compared with it."""
+    fraction = 1 if context.inputs.incumbent else context.directive.sample_fractions.get(task, 1)
+    return _round_down(max(fraction * MAXIMUM_VALIDATION_ROW_COUNT, _MINIMUM_SUBJECT_LIMIT))
+
+
+def _round_down(count: float) -> int:
+    """Return a power of two, so that a sample seldom changes, and never by a few subjects or rows."""
+    return 1 << (int(count).bit_length() - 1)
 
 
 def validate_model(
@@ -178,6 +181,7 @@ def validate_model(
     *,
     secret_seed: bytes | None,
     subject_limits: Mapping[str, int] = {},
+    row_limits: Mapping[str, int] = {},
 ) -> dict[str, ValidationReport | None]:
     """Score `tasks` on the same rows in every round. A `secret_seed` of None gives exact sums."""
     rows_by_task, weights = {}, {}
@@ -187,7 +191,9 @@ def validate_model(
             if len(index) > limit:
                 labels = dataset.labels[name]
                 rows = np.sort(index.list_labelled_rows(index.sample_subjects(labels, limit), labels)[0])
-            rows_by_task[name], weights[name] = _select_rows(dataset, rows)
+            rows_by_task[name], weights[name] = _select_rows(
+                dataset, rows, row_limits.get(name, MAXIMUM_VALIDATION_ROW_COUNT)
+            )
     if not rows_by_task:
         return {}
     all_rows = merge_indexes(rows_by_task.values())
@@ -205,14 +211,14 @@ def validate_model(
     }
 
 
-def _select_rows(dataset: Dataset, rows: Rows) -> tuple[Rows, Values]:
+def _select_rows(dataset: Dataset, rows: Rows, row_limit: int) -> tuple[Rows, Values]:
     """Return a sample of `rows` that has every subject, and weights that keep each subject's share.
 
     A hash of the subject and the time selects the rows, so they favor no time, and stay as the data grows.
     """
     subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)[1]
     weights, row_counts = compute_row_weights(subject_indexes), np.bincount(subject_indexes)
-    if len(rows) <= MAXIMUM_VALIDATION_ROW_COUNT:
+    if len(rows) <= row_limit:
         return rows, weights
     hashes = dataset.subject_ids[rows].astype(np.uint64)
     for _ in range(3):
@@ -220,7 +226,7 @@ def _select_rows(dataset: Dataset, rows: Rows) -> tuple[Rows, Values]:
         hashes += dataset.prediction_times[rows].astype(np.uint64)
     order = np.lexsort((hashes, subject_indexes))
     ranks = np.arange(len(rows)) - np.repeat(row_counts.cumsum() - row_counts, row_counts)
-    limit = max(MAXIMUM_VALIDATION_ROW_COUNT // len(row_counts), 1)
+    limit = max(row_limit // len(row_counts), 1)
     selected = np.sort(order[ranks < limit])
     return rows[selected], (weights * np.maximum(row_counts / limit, 1)[subject_indexes])[selected]
 

@@ -159,7 +159,6 @@ class Participation:
                 baselines=baselines,
                 has_paired_noise=self._has_paired_noise,
                 time_limit_seconds=limit_seconds * (_TRAINING_FRACTION if is_evaluating else 1),
-                upload_seconds=upload_seconds,
                 send_delta=early_upload.send_delta if early_upload.is_enabled else None,
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )

@@ -36,7 +36,6 @@ from mtfed.site.state import SiteState
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
-from mtfed.updates.target_time import TRANSFER_FACTOR
 
 _logger = logging.getLogger(__name__)
 
@@ -103,14 +102,11 @@ class SiteTrainer:
         baselines: MutableMapping[str, Baseline] | None = None,
         has_paired_noise: bool = True,
         time_limit_seconds: float = math.inf,
-        upload_seconds: float | None = None,
         report_progress: Callable[[], None] = lambda: None,
         send_delta: Callable[[TrainingResult], None] | None = None,
     ) -> TrainingResult:
         """Train those tasks of `assignment` that the policy admits.
 
-        At continuous pace the round waits for the site, which therefore draws only as many rows as its
-        speed and `upload_seconds` allow. Without `upload_seconds`, the result depends on no measured speed.
         A result that leaves a hospital must not have `has_paired_noise`. For `send_delta`, see `LocalRound`.
         """
         import torch
@@ -119,7 +115,6 @@ class SiteTrainer:
         from mtfed.model.training.local_round import LocalRound
         from mtfed.model.training.optimizer import compute_largest_step_sum
 
-        start_time = time.monotonic()
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         output_assignment = msgspec.structs.replace(
             assignment, directive=self._splitter.split_directive(assignment.directive)
@@ -154,9 +149,6 @@ class SiteTrainer:
         if assignment.masking is not None:  # The key holders guard the encoder's sum only for pooled tasks.
             unpooled_tasks = masked_only_tasks.difference(assignment.masking.pooled_tasks)
             loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
-        target_seconds = math.inf
-        if assignment.target_seconds is not None and upload_seconds is not None:
-            target_seconds = assignment.target_seconds - TRANSFER_FACTOR * upload_seconds
         delta_limit = compute_delta_limit(assignment)
 
         def clip_result(result: TrainingResult) -> TrainingResult:
@@ -185,13 +177,11 @@ class SiteTrainer:
             ),
             anchors=map(functools.partial(select_anchor_models, base=base), anchors),
             noise_limit=delta_limit,
-            target_time=start_time + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             assigned_seconds=assignment.seconds_remaining or math.inf,
             report_progress=report_progress,
             send_delta=send_delta
             and (lambda result: send_delta(clip_result(self._splitter.join_result(result)))),
-            upload_seconds=upload_seconds or 0.0,
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.

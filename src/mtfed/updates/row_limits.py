@@ -1,0 +1,53 @@
+"""How many rows the sites use in a training round at continuous pace. See journal/planned-row-limits.md.
+
+The limits follow from the plan alone, so a site's CPU and link change its time and never its update.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from mtfed.learning.directive import get_state
+from mtfed.learning.workload import estimate_step_seconds
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR
+from mtfed.protocol.rounds import Member, RoundPlan
+from mtfed.updates.target_time import estimate_transfer_seconds
+
+_MINIMUM_BATCH_FACTOR = 2
+"""No limit is below this multiple of `batch_size`."""
+_FULL_SAMPLE_SITE_COUNT = 16
+"""A task's sites together draw at least as many subjects as this many sites with full samples."""
+_FULL_SAMPLE_SHARE = 0.25
+"""A site with this share of a task's subjects draws a full sample, because its noise dominates the sum's."""
+_MINIMUM_SAMPLE_FRACTION = 0.25
+
+
+def add_row_limits(plan: RoundPlan, layout: Layout) -> RoundPlan:
+    """Fit the local steps of a typical core at 1 Mbps into `target_seconds`, and reduce the samples."""
+    if plan.target_seconds is None or plan.code is None:
+        return plan
+    training, seconds = plan.settings.training, plan.target_seconds
+    seconds -= estimate_transfer_seconds(layout, plan.code)
+    factor = int(MAXIMUM_BATCH_FACTOR * seconds / estimate_step_seconds(layout, training))
+    factor = max(factor // get_state(plan).step_factor, _MINIMUM_BATCH_FACTOR)
+    site_counts = Counter(task for member in plan.members.values() for task in member.label_counts)
+    return replace(
+        plan,
+        batch_size_limit=factor * training.batch_size if factor < MAXIMUM_BATCH_FACTOR else None,
+        sample_fractions={
+            task: max(_FULL_SAMPLE_SITE_COUNT / count, _MINIMUM_SAMPLE_FRACTION)
+            for task, count in site_counts.items()
+            if count > _FULL_SAMPLE_SITE_COUNT
+        },
+    )
+
+
+def select_sample_fractions(plan: RoundPlan, member: Member) -> dict[str, float]:
+    """Return the `sample_fractions` of the directive for `member`."""
+    fractions = {
+        task: max(plan.sample_fractions[task], count / plan.total_label_counts[task] / _FULL_SAMPLE_SHARE)
+        for task, count in (member.label_counts | member.uncapped_counts).items()
+        if task in plan.sample_fractions
+    }
+    return {task: fraction for task, fraction in fractions.items() if fraction < 1}
