@@ -381,6 +381,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
+- [A definition missed results, counted them twice, or compared two units](predicates-missed-results.md)
 - [Every user could read an adapted export](private-exports.md)
 - [What the fixes after 0.5.0 cost in quality](quality-after-the-fixes-of-0.5.0.md)
 - [What the fixes of 0.4.3 cost in the standard experiments](quality-of-0.4.3.md)
@@ -477,6 +478,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Stating the offset turned dates at 00:00 UTC into times](stated-offset-made-dates-times.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
 - [An outcome that never has a time leaked as a static code](static-outcomes.md)
+- [The templates gave wrong labels to stays with several parts](stays-of-the-templates.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
 - [Sites trained a stored encoder that mixes rows](stored-encoder-that-mixes-rows.md)
 - [A stored text refused every append](stored-text-in-liters.md)

@@ -1,7 +1,6 @@
 """A definition must see the results that the features have, and must keep a site's own label files."""
 
 import polars as pl
-import pytest
 
 from tests.data.samples import NOW, create_labels, write_parquet
 from tests.support.commands import invoke_successfully
@@ -22,10 +21,6 @@ windows:
     label: outcome
     has: {constraint}
 """
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 def derive_labels(directory, results, predicate, constraint="{}"):
@@ -53,26 +48,22 @@ def test_an_append_keeps_an_own_label_file_beside_derived_labels(tmp_path):
     assert own_path.exists()
 
 
-@mark_known_issue("without a schema, every specimen other than blood extends the code")
 def test_a_predicate_matches_a_result_with_a_specimen(tmp_path):
     results = ["LOINC//2518-9,6,Arterial blood", "LOINC//2524-7,6,Blood"]
     labels = derive_labels(tmp_path, results, "{code: {any: [LOINC//2518-9, LOINC//2524-7]}, value_min: 4}")
     assert labels == [True] * len(SUBJECTS)
 
 
-@mark_known_issue("without a schema, no word has a number")
 def test_a_predicate_reads_yes_as_1(tmp_path):
     results = [f"VENTILATION,{text}," for text in ("1", "0", "yes", "no")]
     assert sum(derive_labels(tmp_path, results, "{code: VENTILATION, value_min: 0.5}")) == len(SUBJECTS) / 2
 
 
-@mark_known_issue("CodeFilter tests a regular expression before a text result extends the code")
 def test_a_regular_expression_matches_the_code_of_a_text_result(tmp_path):
     results = ["DIAGNOSIS,A41.9,", "DIAGNOSIS,I10,"]
     assert sum(derive_labels(tmp_path, results, '{code: {regex: "^DIAGNOSIS//A41"}}')) == len(SUBJECTS) / 2
 
 
-@mark_known_issue("a text result and its second code are two events of one predicate")
 def test_a_regular_expression_counts_a_text_result_once(tmp_path):
     labels = derive_labels(
         tmp_path, ["CULTURE,no growth,"], '{code: {regex: "^CULTURE"}}', '{outcome: "(2, None)"}'

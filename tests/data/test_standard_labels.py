@@ -38,9 +38,7 @@ IN_HOSPITAL, DISCHARGED, DIED = range(3)
 WEEK_END = ADMISSION + 7 * DAY
 
 
-@pytest.mark.parametrize(
-    "hours", [6, create_open_case(30, reason="a long emergency visit is a stay although another follows")]
-)
+@pytest.mark.parametrize("hours", [6, 30])
 def test_an_emergency_visit_before_a_fatal_stay_is_no_survived_stay(target, hours):
     end = ADMISSION - HOUR / 12
     visit = create_visit(end - hours * HOUR, end, visit_occurrence_id=2, visit_concept_id=9203)
@@ -49,18 +47,14 @@ def test_an_emergency_visit_before_a_fatal_stay_is_no_survived_stay(target, hour
     assert (set(target.derive_values("mortality")), target.derive_labels("readmission")) == ({True}, [])
 
 
-@pytest.mark.parametrize(
-    "hours", [0, create_open_case(3, reason="the template excludes only a death at the discharge's instant")]
-)
+@pytest.mark.parametrize("hours", [0, 3])
 def test_a_death_before_the_recorded_discharge_gives_no_readmission_label(target, hours):
     death = create_death(DISCHARGE - hours * HOUR)
     target.import_omop(visit_occurrence=[create_visit()], death=[death], measurement=[LAST_RESULT])
     assert target.derive_labels("readmission") == []
 
 
-@pytest.mark.parametrize(
-    "is_nested", [False, create_open_case(True, reason="each admission is paired with the next discharge")]
-)
+@pytest.mark.parametrize("is_nested", [False, True])
 @pytest.mark.parametrize(
     ("task", "column", "survival_values"),
     [
@@ -91,9 +85,7 @@ def test_an_ongoing_stay_has_no_length(target, column):
     assert target.derive_labels("length_of_stay") == []
 
 
-@pytest.mark.parametrize(
-    "is_planned", [False, create_open_case(True, reason="excluded rows count toward the end of the data")]
-)
+@pytest.mark.parametrize("is_planned", [False, True])
 def test_a_planned_encounter_does_not_extend_the_follow_up(target, is_planned):
     subject = create_reference("Patient/2")
     result = create_observation(time=DISCHARGE + 3 * DAY, subject=subject, valueInteger=1)
@@ -104,7 +96,7 @@ def test_a_planned_encounter_does_not_extend_the_follow_up(target, is_planned):
 
 @pytest.mark.parametrize(
     ("value", "unit"),
-    [(230, "10*3/uL"), create_open_case(230_000, "/uL", reason="a baseline is compared in any unit")],
+    [(230, "10*3/uL"), (230_000, "/uL")],
 )
 def test_a_stable_platelet_count_in_two_units_is_no_sepsis(target, value, unit):
     time = COLLECTION + DAY
@@ -154,8 +146,8 @@ def test_a_deceased_patient_is_no_survivor_without_a_warning(target, death):
     ("discharge", "death"),
     [
         (ADMISSION + 3 * DAY, ADMISSION + 3 * DAY),
-        create_open_case(None, ADMISSION + 3 * DAY, reason="the template needs a discharge beside a death"),
-        create_open_case(WEEK_END - HOUR, WEEK_END.date(), reason="a dated death is known after the week"),
+        (None, ADMISSION + 3 * DAY),
+        (WEEK_END - HOUR, WEEK_END.date()),
     ],
 )
 def test_a_death_in_the_first_week_has_no_other_class(target, discharge, death):

@@ -103,9 +103,7 @@ def test_each_file_of_a_fhir_export_is_read_or_named(target, tmp_path, suffix):
         assert target.read_stored_rows(CREATININE_CODE) or name in output
 
 
-@pytest.mark.parametrize(
-    "code_count", [20, create_open_case(120, reason="a regular expression has at most 1,024 characters")]
-)
+@pytest.mark.parametrize("code_count", [20, 120])
 def test_a_predicate_may_list_many_codes_in_one_regular_expression(target, tmp_path, code_count):
     target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[create_diagnosis()])
     pattern = "|".join([SEPSIS_CODE, *(f"ICD10CM//S72.{index:03}" for index in range(code_count))])

@@ -86,6 +86,9 @@ def _check_references(definition: TaskDefinition) -> list[str]:
             raise ValueError(f"the predicate {name!r} has no code yet")
     if any(item.expr or item.change_from_baseline for item in definition.patient_demographics.values()):
         raise ValueError("each of `patient_demographics` needs a plain `code`")
+    for name in definition.stays.list_predicates() if definition.stays else ():
+        if name in SPECIAL_PREDICATES or definition.predicates[name].expr:
+            raise ValueError(f"the predicate {name!r} of `stays` needs a `code`")
     references = {name: [item.reference] if item else [] for name, item in definition.iterate_boundaries()}
     for name, (reference,) in ((name, items) for name, items in references.items() if items):
         if reference != "trigger" and reference not in references:

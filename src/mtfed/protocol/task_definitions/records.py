@@ -25,6 +25,8 @@ DATA_END = "_DATA_END"
 Key = Annotated[str, Meta(pattern=r"\A\w+\Z", max_length=64)]
 Keys = Annotated[tuple[Key, ...], Meta(max_length=31)]
 _Text = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]+\Z", max_length=1024)]
+_Pattern = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]+\Z")]
+"""Only the length of the whole definition limits it."""
 _UNBOUNDED_SYNTAX = re.compile(r"\(\?<?[=!]|\\[1-9]")
 
 
@@ -33,7 +35,7 @@ class _Part(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class CodeSelector(_Part, frozen=True, kw_only=True):
-    regex: _Text | None = None
+    regex: _Pattern | None = None
     any: tuple[_Text, ...] = ()
 
     def __post_init__(self) -> None:
@@ -148,9 +150,25 @@ class Repetition(_Part, frozen=True, kw_only=True):
             raise ValueError("`every` must be at least 1h, and `limit` at most 1,000 times that")
 
 
+class Stays(_Part, frozen=True, kw_only=True):
+    """The predicates whose events are paired to stays, in which each of them occurs at most once."""
+
+    start: Key
+    end: Key
+    death: Key
+
+    def __post_init__(self) -> None:
+        if len(set(self.list_predicates())) < 3:
+            raise ValueError("`start`, `end` and `death` of `stays` need three different predicates")
+
+    def list_predicates(self) -> list[str]:
+        return [self.start, self.end, self.death]
+
+
 class TaskDefinition(_Part, frozen=True, kw_only=True):
     predicates: Annotated[dict[Key, Predicate], Meta(max_length=64)] = {}
     patient_demographics: Annotated[dict[Key, Predicate], Meta(max_length=8)] = {}
+    stays: Stays | None = None
     trigger: Key
     repeat: Repetition | None = None
     windows: Annotated[dict[Key, Window], Meta(max_length=16)]
@@ -186,6 +204,7 @@ class TaskDefinition(_Part, frozen=True, kw_only=True):
         """List the predicates that `names`, or else the trigger and the windows, refer to at any depth."""
         if names is None:
             names = [self.trigger, *([self.repeat.until] if self.repeat else [])]
+            names += self.stays.list_predicates() if self.stays else []
             names += [item.predicate for _, item in self.iterate_boundaries() if item and item.predicate]
             for window in self.windows.values():
                 names += [*window.has, *window.list_label_predicates(), *set(window.censor_at) - {DATA_END}]

@@ -17,9 +17,10 @@ from mtfed.data.meds.partitions import DELTA_LOG_DIRECTORY
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.calendar import is_maximum_date
-from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.normalization import ReadRules, annotate_events, remove_excluded_rows
 from mtfed.data.rules.records import DataRules, StatedRules
 from mtfed.data.rules.selection import add_site_rules, read_directory_rules
+from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
@@ -98,27 +99,41 @@ class PartReader:
         if self._reader.policy.isolates_subjects:
             seconds = max(path.stat().st_mtime for path in paths if path.exists())
             return datetime.fromtimestamp(seconds, UTC).replace(tzinfo=None)
-        columns = (
-            self._zone_check.convert_times(file, batch["time"])
+        last_times = (
+            events.filter(pl.col("time") <= future_time)["time"].max()
             for file in map(ParquetReader, paths)
-            for batch in file.iterate_batches(["time"])
+            for events in map(self._select_recorded_events, self._iterate_batches(file))
         )
-        last_times = (column.filter(column <= future_time).max() for column in columns)
         return max((time for time in last_times if isinstance(time, datetime)), default=None)
 
     def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[pl.DataFrame]:
-        """Yield sorted frames of the current results, each at the time at which it took place."""
-        files, reader = list(map(ParquetReader, paths)), self._reader
+        """Yield sorted frames of the current results, each at the time at which it took place.
+
+        An event's `code` may end with its `modifier`, and with the `suffix` that its text result gives.
+        """
+        files = list(map(ParquetReader, paths))
         batches = (
             codes.filter_events(batch).drop("known_time", VERSIONS_COLUMN, strict=False)
             for file in files
-            for batch in iterate_file_events(
-                file, self._zone_check, reader.modifier_columns, reader.rules.stated.ignored_columns
-            )
+            for batch in self._iterate_batches(file)
         )
         for events in filter(len, group_subjects(files, batches, self._temporary_directory)):
+            events = annotate_events(events, self._rules).filter(pl.col("defect").is_null())
+            keys = self._rules.codes.table.select("modifier", "suffix")[events["key_index"]]
             yield (
-                normalize_events(events, self._rules)
+                events.select("subject_id", "time", "code", "numeric_value", "unit", *keys)
+                .with_columns(pl.when(pl.col("code") != UNDATED_DEATH).then("time"))
                 .remove(is_maximum_date(pl.col("time")))
                 .sort("subject_id", "time")
             )
+
+    def _iterate_batches(self, file: ParquetReader) -> Iterator[pl.DataFrame]:
+        reader = self._reader
+        return iterate_file_events(
+            file, self._zone_check, reader.modifier_columns, reader.rules.stated.ignored_columns
+        )
+
+    def _select_recorded_events(self, events: pl.DataFrame) -> pl.DataFrame:
+        """Remove what may follow the hospital's last record: planned events, and deaths from a registry."""
+        events = events.select("time", "code", pl.col("^status$")).remove(code=DEATH)
+        return remove_excluded_rows(events, self._reader.rules) if "status" in events else events

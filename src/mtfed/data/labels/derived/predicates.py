@@ -8,7 +8,10 @@ import polars as pl
 
 from mtfed.data.rules.codes import get_stated_unit
 from mtfed.data.rules.mapping import CodeMapping
+from mtfed.data.rules.result_words import UNAMBIGUOUS_WORDS, select_word_class, select_word_number
+from mtfed.data.rules.text_results import parse_texts
 from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.store.facts import add_missing_columns
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 from mtfed.protocol.task_definitions.records import (
@@ -19,7 +22,13 @@ from mtfed.protocol.task_definitions.records import (
 )
 from mtfed.protocol.task_definitions.syntax import parse_duration
 
+KIND_COLUMNS = ("code", "modifier", "suffix")
+
+_BLOOD_SPECIMEN = (
+    r"(?i)^(?:arterial|venous|capillary|mixed|central|peripheral|whole|blood|serum|plasma|[动静]脉血|\W)+$"
+)
 _VALUE = pl.col("numeric_value")
+_EXTENSION_SCHEMA = pl.Schema({"modifier": pl.String, "text_value": pl.String})
 _TOLERANCE = 1e-6
 """Values are float32, in which 1.3 - 1.0 is below 0.3."""
 
@@ -33,6 +42,33 @@ def select_codes(predicate: Predicate, codes: pl.Series) -> pl.Series:
         return codes.filter(codes.str.contains(selector.regex))
     except pl.exceptions.ComputeError as error:
         raise DataError(f"cannot use the regular expression {selector.regex!r}: {error}") from error
+
+
+def match_kinds(predicate: Predicate, kinds: pl.DataFrame) -> pl.DataFrame:
+    """Select the rows of `kinds`, which has `KIND_COLUMNS`, that count for `predicate`. Add `word_number`.
+
+    A text result is two events: one with its code, and one whose code has its `suffix`.
+    """
+    code, modifier, suffix = map(pl.col, KIND_COLUMNS)
+    result_code = code.str.strip_suffix(suffix.fill_null(""))
+    specimen = pl.when(modifier.str.contains(_BLOOD_SPECIMEN)).then("//" + modifier).otherwise(pl.lit(""))
+    test_code = result_code.str.strip_suffix(specimen)
+    plain_code = pl.when(result_code != code).then(test_code + suffix).otherwise(test_code)
+
+    def is_matched(*names: pl.Expr) -> pl.Series:
+        columns = [kinds.select(name).to_series() for name in names]
+        codes = select_codes(predicate, pl.concat(columns).unique()).implode()
+        return pl.select(pl.any_horizontal(column.is_in(codes) for column in columns)).to_series()
+
+    has_own_match = is_matched(code, plain_code)
+    repeats_result = is_matched(result_code, test_code) & (result_code != code)
+    has_limits = (predicate.value_min, predicate.value_max) != (None, None)
+    word = suffix.str.strip_prefix("//")
+    has_number = (select_word_class(word) & int(UNAMBIGUOUS_WORDS) != 0) & repeats_result
+    has_number &= has_limits and not (predicate.unit or predicate.change_from_baseline)
+    return kinds.with_columns(word_number=pl.when(has_number).then(select_word_number(word))).filter(
+        (has_own_match & (has_limits | ~repeats_result)) | pl.col("word_number").is_not_null()
+    )
 
 
 def _list_codes(predicate: Predicate) -> tuple[str, ...]:
@@ -59,6 +95,7 @@ class CodeFilter:
         for definition in definitions:
             self._predicates += [*definition.predicates.values(), *definition.patient_demographics.values()]
             self._keeps_all |= needs_all_events(definition)
+        self._patterns = [item for item in self._predicates if getattr(item.code, "regex", None)]
         # A result or a specimen extends a stored code: SEX with F is SEX//F.
         listed = [code for predicate in self._predicates for code in _list_codes(predicate)]
         targets = pl.Series([rule.code for rule in mapping.list_rules() if rule.code], dtype=pl.String)
@@ -84,7 +121,26 @@ class CodeFilter:
                 for code, name in names.items()
                 if name in used or not self._keys.isdisjoint(map(normalize_spelling, (code, name)))
             ]
+        if self._patterns:
+            self._used_codes += self._list_extended_matches(events)
         return events.filter(pl.col("code").is_in(self._used_codes))
+
+    def _list_extended_matches(self, events: pl.DataFrame) -> list[str]:
+        """List the unused codes that a regular expression matches with their modifier or text result."""
+        cells = add_missing_columns(events, _EXTENSION_SCHEMA).select("code", *_EXTENSION_SCHEMA)
+        cells = cells.filter(pl.any_horizontal(pl.exclude("code").is_not_null())).cast(pl.String).unique()
+        cells = cells.remove(pl.col("code").is_in(self._used_codes))
+        suffixes = parse_texts(cells["text_value"]).select("text_value", "category_suffix")
+        names = {code: self._mapping.get_mapped_code(code) for code in cells["code"].unique()}
+        name = pl.col("code").replace_strict(names, return_dtype=pl.String)
+        specimen = "//" + pl.col("modifier").str.strip_chars()
+        cells = cells.join(suffixes, "text_value", "left")
+        extended = pl.concat(
+            cells.select("code", name=pl.concat_str(name, *endings))
+            for endings in ([specimen], ["category_suffix"], [specimen, "category_suffix"])
+        ).drop_nulls()
+        matches = [select_codes(item, extended["name"].unique()) for item in self._patterns]
+        return extended.filter(pl.col("name").is_in(pl.concat(matches).implode()))["code"].unique().to_list()
 
     def _select_codes(self, codes: pl.Series) -> set[str]:
         return {code for predicate in self._predicates for code in select_codes(predicate, codes)}
@@ -105,6 +161,7 @@ def select_events(name: str, predicate: Predicate, events: pl.DataFrame) -> pl.D
         bound = pl.lit(limit, pl.Float32)
         events = events.filter(_VALUE.le(bound) if predicate.value_max_inclusive else _VALUE.lt(bound))
     if change := predicate.change_from_baseline:
+        _check_baseline_units(name, events)
         events = _select_changes(events.drop_nulls(["time", "numeric_value"]), change)
     return events
 
@@ -123,6 +180,22 @@ def _select_changes(events: pl.DataFrame, change: BaselineChange) -> pl.DataFram
     baseline = value.rolling_min_by(clock, f"{length}i", closed="left")
     threshold = baseline * change.ratio if change.ratio else baseline + abs(change.difference or 0)
     return events.filter(value + _TOLERANCE * value.abs() >= threshold)
+
+
+def _check_baseline_units(name: str, events: pl.DataFrame) -> None:
+    """Refuse a subject's results in two units, which a change from the baseline would compare."""
+    results = events.drop_nulls(["time", "numeric_value", "unit"])
+    units = {unit: normalize_unit(unit) for unit in results["unit"].unique() if get_stated_unit(unit)}
+    if len(set(units.values())) < 2:
+        return
+    key = pl.col("unit").replace_strict(units, default=None)
+    pairs = results.filter(key.is_not_null()).group_by("subject_id", key=key).agg(pl.min("code", "unit"))
+    if (mixed := pairs.filter(pl.len().over("subject_id") > 1).sort("subject_id", "unit")).height:
+        first, second = (f"{code!r} in {unit!r}" for code, unit in mixed.select("code", "unit")[:2].rows())
+        raise DataError(
+            f"the predicate {name!r} would compare results of {first} with those of {second}; convert or "
+            "discard one of them in metadata/code_mapping.csv"
+        )
 
 
 def _check_units(name: str, expected_unit: str, events: pl.DataFrame) -> None:

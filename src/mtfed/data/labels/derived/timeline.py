@@ -1,17 +1,20 @@
 """The predicates' counts at each time of some subjects. A query takes logarithmic time for each row."""
 
+import itertools
 from datetime import timedelta
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.labels.derived.predicates import select_codes, select_events
+from mtfed.data.labels.derived.predicates import KIND_COLUMNS, match_kinds, select_events
+from mtfed.data.labels.derived.stays import Slot, resolve_stays
 from mtfed.protocol.task_definitions.records import (
     ANY_EVENT,
     RECORD_END,
     RECORD_START,
     Predicate,
+    Stays,
     TaskDefinition,
 )
 from mtfed.protocol.task_definitions.syntax import parse_duration, parse_expression
@@ -30,7 +33,10 @@ class Timeline:
 
     def __init__(self, events: pl.DataFrame, definition: TaskDefinition) -> None:
         """`events` are normalized, and sorted by subject and time."""
-        self._definition, self._codes = definition, events["code"].unique()
+        self._definition = definition
+        self._kinds = events.select(KIND_COLUMNS).unique().with_row_index("kind")
+        events = events.join(self._kinds, KIND_COLUMNS, "left", nulls_equal=True, maintain_order="left")
+        events = events.drop("modifier", "suffix")
         self.found_predicates: set[str] = set()
         """The plain predicates whose codes have occurred, with any value."""
         for name, predicate in definition.patient_demographics.items():
@@ -41,13 +47,9 @@ class Timeline:
         is_new_slot = pl.any_horizontal(
             pl.col(name).ne_missing(pl.col(name).shift()) for name in ("subject_id", "time")
         )
-        self._events = (
-            events.select("subject_id", "time", "code", "numeric_value", "unit")
-            .drop_nulls("time")
-            .with_columns(
-                subject=pl.col("subject_id").rle_id().cast(pl.Int64),
-                slot=is_new_slot.cum_sum() - 1,
-            )
+        self._events = events.drop_nulls("time").with_columns(
+            subject=pl.col("subject_id").rle_id().cast(pl.Int64),
+            slot=is_new_slot.cum_sum() - 1,
         )
         slots = self._events.filter(pl.col("slot").ne_missing(pl.col("slot").shift()))
         self.subject_ids: Integers = slots["subject_id"].unique(maintain_order=True).to_numpy()
@@ -57,6 +59,10 @@ class Timeline:
         self._keys = self.subjects * (len(self._distinct_times) + 1) + ranks
         """A subject and the rank of a time fit in one integer, which a subject and a time do not."""
         self._counts: dict[str, Integers] = {}
+        self.is_ambiguous = np.zeros(len(self.times), np.bool_)
+        """For each of `times`, whether `stays` gives a trigger there no label."""
+        if definition.stays:
+            self._pair_stays(definition.stays, events.filter(pl.col("time").is_null()))
 
     def get_counts(self, name: str) -> Integers:
         """Return the number of the predicate's events at each of `times`."""
@@ -92,9 +98,42 @@ class Timeline:
         return np.searchsorted(self._keys, subjects * (len(self._distinct_times) + 1) + ranks)
 
     def _select_events(self, name: str, predicate: Predicate, events: pl.DataFrame) -> pl.DataFrame:
-        if (codes := select_codes(predicate, self._codes)).len():
+        if (kinds := match_kinds(predicate, self._kinds)).height:
             self.found_predicates.add(name)
-        return select_events(name, predicate, events.filter(pl.col("code").is_in(codes.implode())))
+        events = events.filter(pl.col("kind").is_in(kinds["kind"].implode()))
+        if (words := kinds.drop_nulls("word_number")).height:
+            number = pl.col("kind").replace_strict(words["kind"], words["word_number"], default=None)
+            events = events.with_columns(pl.coalesce("numeric_value", number))
+        return select_events(name, predicate, events)
+
+    def _pair_stays(self, names: Stays, static_events: pl.DataFrame) -> None:
+        """Replace the counts of the predicates `names` by those of the resolved stays."""
+        counts = np.array([self._count_records(name) for name in names.list_predicates()])
+        indexes = np.flatnonzero(counts.any(axis=0))
+        deaths = self._select_events(names.death, self._definition.predicates[names.death], static_events)
+        has_undated_death = np.isin(self.subject_ids, deaths["subject_id"].to_numpy())
+        rows = np.vstack([self.subjects[indexes], indexes, self.times[indexes], counts[:, indexes]])
+        starts, ends, fatal_counts = np.zeros_like(counts)
+        for subject, group in itertools.groupby(rows.T.tolist(), lambda row: row[0]):
+            slots = {index: Slot(*cells) for _, index, *cells in group}
+            slot_indexes = {slot.time: index for index, slot in slots.items()}
+            stays, death = resolve_stays(list(slots.values()), has_undated_death=has_undated_death[subject])
+            for stay in stays:
+                start, end = slot_indexes[stay.start], slot_indexes[stay.end]
+                starts[start] |= stay.has_start
+                ends[end] |= stay.has_end
+                self.is_ambiguous[[start, end if stay.has_end else start]] |= stay.is_ambiguous
+            if death is not None:
+                fatal_counts[slot_indexes[death]] = 1
+        self._counts = dict(zip(names.list_predicates(), (starts, ends, fatal_counts), strict=True))
+
+    def _count_records(self, name: str) -> Integers:
+        """One discharge may have several codes, so only the events of one code are several records."""
+        events = self._select_events(name, self._definition.predicates[name], self._events)
+        records = events.group_by("slot", "code").len().group_by("slot").agg(pl.max("len"))
+        counts = np.zeros(len(self.times), np.int64)
+        counts[records["slot"].to_numpy()] = records["len"].to_numpy()
+        return counts
 
     def _compute_counts(self, name: str) -> NDArray[np.integer | np.bool_]:
         if name == ANY_EVENT:

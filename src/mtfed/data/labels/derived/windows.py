@@ -55,7 +55,7 @@ class WindowEvaluation:
 
     def _list_triggers(self) -> tuple[Integers, Integers]:
         timeline, definition = self._timeline, self._definition
-        slots = np.flatnonzero(timeline.get_counts(definition.trigger))
+        slots = np.flatnonzero((timeline.get_counts(definition.trigger) > 0) & ~timeline.is_ambiguous)
         subjects, times = timeline.subjects[slots], timeline.times[slots]
         if (repeat := definition.repeat) is None:
             return subjects, times

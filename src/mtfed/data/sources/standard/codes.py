@@ -3,6 +3,8 @@
 import re
 
 DEATH = "MEDS_DEATH"
+UNDATED_DEATH, UNDATED_DEATH_TIME = "UNDATED_DEATH", "9999-01-01"
+"""Without a time, the event would be a feature at every prediction time."""
 HOSPITAL, EMERGENCY, OUTPATIENT, INTENSIVE_CARE, WARD = "hospital", "emergency", "outpatient", "icu", "ward"
 ENCOUNTER_CODES = {
     HOSPITAL: ("HOSPITAL_ADMISSION", "HOSPITAL_DISCHARGE"),

@@ -4,9 +4,10 @@ description: The state of a stay a week after admission, predicted 24 hours afte
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
-  fatal_discharge: {expr: "and(discharge, death)", within: 24h}  # A death may have only a date.
+  fatal_discharge: {expr: "and(discharge, death)", within: 24h}
+stays: {start: admission, end: discharge, death: death}
 trigger: admission
 windows:
   input:

@@ -7,7 +7,7 @@ description: >
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
   creatinine: {code: &creatinine {any: [LOINC//2160-0, LOINC//38483-4]}, unit: mg/dL, value_min: 0, value_max: 40}
   at_least_4: {code: *creatinine, value_min: 4, value_min_inclusive: true, value_max: 40}
@@ -18,6 +18,7 @@ predicates:
   stage_1: {expr: "or(rise, half_more)"}
   acute_at_least_4: {expr: "and(stage_1, at_least_4)"}
   stage_3: {expr: "or(tripled, acute_at_least_4)"}
+stays: {start: admission, end: discharge, death: death}
 trigger: admission
 windows:
   input:
@@ -37,10 +38,3 @@ windows:
     has:
       creatinine: (1, None)
     label: {highest: [stage_1, stage_2, stage_3]}
-  same_stay:  # After a missing discharge, the next one is that of another stay.
-    start: trigger
-    end: stay.end
-    start_inclusive: false
-    end_inclusive: false
-    has:
-      admission: (None, 0)

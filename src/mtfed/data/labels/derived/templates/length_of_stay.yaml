@@ -4,8 +4,9 @@ description: The days from admission to discharge or death, predicted 24 hours a
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
+stays: {start: admission, end: discharge, death: death}
 trigger: admission
 windows:
   input:
@@ -27,10 +28,3 @@ windows:
     start_inclusive: false
     end_inclusive: true
     label: {duration: days}  # With `edges: [3, 7]`, an ordinal task of three classes.
-  same_stay:  # After a missing discharge, the next one is that of another stay.
-    start: trigger
-    end: rest.end
-    start_inclusive: false
-    end_inclusive: false
-    has:
-      admission: (None, 0)

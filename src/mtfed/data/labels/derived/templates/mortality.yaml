@@ -6,8 +6,9 @@ description: >
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
+stays: {start: admission, end: discharge, death: death}
 trigger: admission
 windows:
   input:
@@ -29,10 +30,3 @@ windows:
     start_inclusive: false
     end_inclusive: true
     label: death
-  same_stay:  # After a missing discharge, the next one is that of another stay.
-    start: trigger
-    end: stay.end
-    start_inclusive: false
-    end_inclusive: false
-    has:
-      admission: (None, 0)

@@ -2,12 +2,13 @@
 # type = "time_to_event", horizons_days = [7, 30]
 description: >
   The time from a discharge alive to the next admission, planned or not, censored by death, by the end of the
-  data and after 30 days. An admission at the time of the discharge is a transfer, and gives no label.
+  data and after 30 days. An admission within 6 hours of the discharge is a transfer, and no readmission.
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   admission_or_death: {expr: "or(admission, death)"}
+stays: {start: admission, end: discharge, death: death}
 trigger: discharge
 windows:
   discharge_time:

@@ -7,7 +7,7 @@ description: >
 predicates:
   admission: {code: {regex: ^HOSPITAL_ADMISSION}}
   discharge: {code: {regex: ^HOSPITAL_DISCHARGE}}
-  death: {code: {regex: "^(MEDS_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
+  death: {code: {regex: "^(MEDS_DEATH|UNDATED_DEATH|HOSPITAL_DISCHARGE//DIED)"}}
   discharge_or_death: {expr: "or(discharge, death)"}
   blood_culture: {code: {any: [LOINC//600-7, LOINC//17928-3, LOINC//17934-1]}}
   high_lactate:
@@ -26,6 +26,7 @@ predicates:
     change_from_baseline: {window: 7d, ratio: 0.5}
   organ_dysfunction: {expr: "or(high_lactate, doubled_creatinine, halved_platelets)"}
   sepsis: {expr: "and(blood_culture, organ_dysfunction)", within: 48h}
+stays: {start: admission, end: discharge, death: death}
 trigger: admission
 repeat: {every: 6h, until: discharge_or_death, limit: 14d}
 windows:

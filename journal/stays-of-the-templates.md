@@ -1,0 +1,37 @@
+# The templates gave wrong labels to stays with several parts
+
+**Found by** an independent test of OMOP and FHIR exports, and by a test as a new user.
+
+**How it showed.**
+
+| Input | Label |
+|---|---|
+| An ICU visit within a fatal stay | The inner one survived and had a readmission label. The outer one had none, or was `discharged` |
+| 30 hours in the emergency department before an admission | A survivor, readmitted after 5 minutes |
+| A death 3 hours before the recorded discharge | 30 days without readmission |
+| A death without a discharge, or with only a date in the week's last hours | `in_hospital` or `discharged` |
+| A planned encounter, or a registry's death, after the last record | Complete follow-up |
+
+It is not rare. Of 151 labelled stays in the OMOP sample of MIMIC-IV, two continue within 15 minutes as another, and a third, which had no label, encloses one.
+
+**Cause.** Each template paired an admission with the next discharge. `_DATA_END` was the last time of any stored row.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| More windows in the templates | They cannot count depth or negate. The middle one of three inner stays stays a survivor, and every stay with an ICU visit loses its label, which removes the sickest |
+| Joining visits in the import | It depends on the order of exports, needs a new import, and misses plain tables and other tools' directories |
+| Joining them for every definition | It changes the labels of ACES definitions |
+| A key `stays`, which the templates use | Chosen. One function pairs the events, after the mapping, for every source |
+
+**Fix.** `stays.py` gives each discharge to the last open admission, joins overlapping and transferred parts, and ends a stay at a death. Where the
+records allow two readings, as after an admission without a discharge, the trigger has no label. `_DATA_END` omits excluded rows and deaths.
+
+A stay of under 24 hours is not joined to the next, as an emergency visit of that length is no stay. A death with a time of day is not moved to an
+earlier discharge, because `first: [death, discharge]` would then give another class.
+
+**Cost.** The templates have new hashes, which each site must accept, and release 0.5.0 refuses the key. A real readmission within 6 hours counts as a
+transfer. A table that repeats each admission's row, but not its discharge's, has no labels: it equals an ICU visit at the start of an ongoing stay.
+
+**Tests.** `test_stays.py`, and those of stays in `test_standard_labels.py`.

@@ -1,0 +1,107 @@
+"""Pairing a subject's admissions and discharges, for a definition's `stays`. Times are in microseconds."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+_SECOND = 1_000_000
+_HOUR = 3600 * _SECOND
+_DAY = 24 * _HOUR
+_MAXIMUM_TRANSFER_GAP = 6 * _HOUR
+_MINIMUM_JOINED_DURATION = _DAY
+"""A shorter stay before a transfer, such as one for observation, is not the start of the next."""
+_MAXIMUM_OPEN_DURATION = 90 * _DAY
+"""After it, a stay without a discharge is assumed to lack the record of one."""
+_MAXIMUM_ENCLOSING_DURATION = 365 * _DAY
+"""A longer stay with others within it is assumed to be two incomplete records."""
+
+
+class Slot(NamedTuple):
+    """The counts of a subject's events at one time."""
+
+    time: int
+    start_count: int
+    end_count: int
+    death_count: int
+
+
+@dataclass
+class Stay:
+    start: int
+    """Without `has_start`, it equals `end`."""
+    end: int
+    """Without `has_end`, it is the start of the stay's last part."""
+    has_start: bool = True
+    has_end: bool = True
+    is_ambiguous: bool = False
+    """Whether it may be a part of another stay, or its outcome is unknown. Its events are no triggers."""
+
+
+def resolve_stays(slots: Sequence[Slot], *, has_undated_death: bool) -> tuple[list[Stay], int | None]:
+    """Return the stays in the sorted `slots` of one subject, and the time of its death."""
+    stays = _join_stays(_pair_boundaries(slots))
+    if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
+        return stays, _apply_death(stays, death)
+    if has_undated_death and stays:
+        stays[-1].is_ambiguous = True
+    return stays, None
+
+
+def _pair_boundaries(slots: Sequence[Slot]) -> list[Stay]:
+    """Give each end to the last earlier start that has none. The result is sorted by `start`."""
+    stays: list[Stay] = []
+    open_stays: list[Stay] = []
+
+    def close_stays(time: int, count: int) -> int:
+        """Return how many of `count` ends have no start."""
+        while count and open_stays:
+            stay = open_stays[-1]
+            if stay is not stays[-1] and time - stay.start > _MAXIMUM_ENCLOSING_DURATION:
+                break
+            open_stays.pop()
+            stay.end, stay.has_end, count = time, True, count - 1
+        return count
+
+    for time, start_count, end_count, _ in slots:
+        remaining_count = close_stays(time, end_count)
+        added = [Stay(time, time, has_end=False) for _ in range(start_count)]
+        stays += added
+        open_stays += added
+        if close_stays(time, remaining_count):
+            stays.append(Stay(time, time, has_start=False))
+    return stays
+
+
+def _join_stays(parts: Sequence[Stay]) -> list[Stay]:
+    stays = list(parts[:1])
+    open_until: int | None = None
+    for part in parts[1:]:
+        last = stays[-1]
+        if not last.has_end:
+            last.is_ambiguous, open_until = True, last.end + _MAXIMUM_OPEN_DURATION
+        elif part.has_end and part.end <= last.end:
+            continue
+        elif part.has_start and part.start - last.end <= _MAXIMUM_TRANSFER_GAP:
+            if last.end - last.start >= _MINIMUM_JOINED_DURATION:
+                last.end, last.has_end = part.end, part.has_end
+                continue
+            last.has_end, last.is_ambiguous = False, True
+        part.is_ambiguous = open_until is not None and part.start <= open_until
+        stays.append(part)
+    return stays
+
+
+def _apply_death(stays: Sequence[Stay], death: int) -> int:
+    """End the fatal stay at the death, and return the time that both then have."""
+    for stay in stays:
+        stay.is_ambiguous |= stay.start > death
+    if not (last := next((stay for stay in reversed(stays) if stay.start <= death), None)):
+        return death
+    is_dated = death % _SECOND == _SECOND - 1  # The time of a date is its last microsecond.
+    if last.has_end and death <= last.end + is_dated * (_DAY - 1):
+        last.end = min(last.end, death)
+        return last.end
+    if not last.has_end:
+        last.is_ambiguous |= death - last.end > _MAXIMUM_OPEN_DURATION
+        last.end, last.has_end = death, True
+    return death

@@ -1,0 +1,114 @@
+"""The templates pair admissions and discharges, and give a stay its true label or none."""
+
+import random
+
+import pytest
+
+from mtfed.protocol.errors import ConfigurationError
+from tests.data.test_task_definitions import ADMISSION, DEATH, DISCHARGE, derive_rows, read_template
+
+FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
+DAY = 24
+
+
+def list_boundaries(*periods):
+    """Each of `periods` has the hours of an admission and of any discharge."""
+    return [event for period in periods for event in zip(period, (ADMISSION, DISCHARGE), strict=False)]
+
+
+def derive_outcomes(tmp_path, events):
+    names = "mortality", "length_of_stay", "first_week_outcome", "readmission"
+    return [[row[1:] for row in derive_rows(tmp_path / name, read_template(name), events)] for name in names]
+
+
+@pytest.mark.parametrize(
+    "periods",
+    [
+        [(0, 480), (30, 80)],
+        [(0, 480), (30, 80), (100, 150), (200, 260), (210, 250)],
+        [(0, 480), (0, 80)],
+        [(0, 480), (400, 480)],
+        [(0, 480), (48, 48)],
+        [(0, 480), (0, 480)],
+        [(0, 40), (39, 480)],
+        [(0, 30), (32, 100), (100, 480)],
+    ],
+    ids=["nested", "several", "same_start", "same_end", "instant", "twice", "overlapping", "transferred"],
+)
+@pytest.mark.parametrize("is_fatal", [False, True])
+def test_the_parts_of_a_stay_have_the_labels_of_one_stay(tmp_path, periods, is_fatal):
+    events = list_boundaries(*periods) + [(480, FATAL_DISCHARGE)] * is_fatal
+    readmissions = [] if is_fatal else [(480, 30, False)]
+    assert derive_outcomes(tmp_path, events) == [[(24, is_fatal)], [(24, 20)], [(24, 0)], readmissions]
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [*list_boundaries((0, 96)), (72, DEATH)],
+        [*list_boundaries((0, 480)), (72, DEATH)],
+        [*list_boundaries((0,)), (72, DEATH)],
+        [*list_boundaries((0, 72), (90, 150)), (72, DEATH)],
+    ],
+    ids=["late_discharge", "discharge_after_the_week", "no_discharge", "stay_of_an_organ_donor"],
+)
+def test_a_death_ends_its_stay(tmp_path, events):
+    assert derive_outcomes(tmp_path, events) == [[(24, True)], [(24, 3)], [(24, 2)], []]
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        list_boundaries((0,), (30, 80), (100, 150)),
+        list_boundaries((0,), (0, 80)),
+        [*list_boundaries((0,)), (300 * DAY, DEATH)],
+        [*list_boundaries((0, 72)), (None, DEATH)],
+    ],
+    ids=["within_an_open_stay", "at_the_start_of_an_open_stay", "death_much_later", "undated_death"],
+)
+def test_a_stay_with_an_unknown_outcome_has_no_label(tmp_path, events):
+    assert derive_outcomes(tmp_path, events) == [[], [], [], []]
+
+
+def test_a_missing_discharge_does_not_affect_a_much_later_stay(tmp_path):
+    start = 100 * DAY
+    labels = derive_outcomes(tmp_path, list_boundaries((0,), (start, start + 72)))
+    assert labels == [[(start + 24, False)], [(start + 24, 3)], [(start + 24, 1)], [(start + 72, 30, False)]]
+
+
+def test_a_short_stay_before_a_transfer_is_not_followed_by_a_readmission(tmp_path):
+    events = list_boundaries((0, 72), (96, 108), (109, 181))
+    assert derive_outcomes(tmp_path, events)[3] == [(72, 1, True), (181, 30, False)]
+
+
+def test_random_inner_stays_change_no_label(tmp_path):
+    generator, plain, nested = random.Random(0), [], []
+    for _ in range(100):
+        periods, inner_periods, time = [], [], 0
+        for _ in range(generator.randint(1, 3)):
+            start = time + generator.randint(7, 900)
+            periods.append((start, time := start + generator.randint(30, 400)))
+            for _ in range(generator.randint(0, 3)):
+                inner_start = generator.randint(start, time - 1)
+                inner_periods.append((inner_start, generator.randint(inner_start + 1, time)))
+        deaths = [(time - generator.choice([0, 3]), DEATH)] * (generator.random() < 0.3)
+        plain.append(list_boundaries(*periods) + deaths)
+        nested.append(plain[-1] + list_boundaries(*inner_periods))
+    for name in ("mortality", "length_of_stay", "first_week_outcome", "readmission", "sepsis_onset"):
+        expected = derive_rows(tmp_path / f"plain_{name}", read_template(name), *plain)
+        assert len(expected) > 100 and derive_rows(tmp_path / name, read_template(name), *nested) == expected
+
+
+def test_a_registrys_later_death_does_not_extend_the_follow_up(tmp_path):
+    subjects = list_boundaries((0, 48)), [(5000, DEATH)]
+    assert derive_rows(tmp_path, read_template("readmission"), *subjects, data_end_hour=96) == [
+        (0, 48, 2, False)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "message"), [("discharge_or_death", "of `stays` needs a `code`"), ("death", "three different")]
+)
+def test_stays_need_three_predicates_with_codes(tmp_path, name, message):
+    with pytest.raises(ConfigurationError, match=message):
+        derive_rows(tmp_path, read_template("mortality").replace("end: discharge,", f"end: {name},"))
