@@ -281,8 +281,6 @@ class VersionArtifacts(Struct, frozen=True, kw_only=True):
 class PollResponse(Struct, frozen=True, kw_only=True):
     latest: VersionRecord
     """From a linearizable read."""
-    assignment: Assignment | None
-    """Set if a round above `handled_round` is open, with the caller as a member without a receipt."""
     task_names: tuple[Name, ...]
     label_counts: LabelCounts
     """As registered for the caller."""
@@ -309,6 +307,11 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     budget_spending: BudgetSpending | None = None
     artifacts: VersionArtifacts | None = None
     """Those of `latest`, at continuous pace, if the caller has the version before it."""
+    assignment: Assignment | None
+    """Set if a round above `handled_round` is open, with the caller as a member without a receipt.
+
+    It is the last field, so that a replica can send all others before the round has opened.
+    """
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:

@@ -42,9 +42,20 @@ class Connection:
 
 
 @dataclass(frozen=True)
+class PartialBody:
+    """A body whose `start` is sent while `create_remainder` runs."""
+
+    start: bytes
+    create_remainder: Callable[[], Awaitable[bytes]]
+
+
+ResponseBody = bytes | Path | PartialBody
+"""A path is that of the file that has the body."""
+
+
+@dataclass(frozen=True)
 class SiteService:
-    handle_request: Callable[[SiteRequest, Connection], Awaitable[bytes | Path]]
-    """It returns the response's body, or the file that has it."""
+    handle_request: Callable[[SiteRequest, Connection], Awaitable[ResponseBody]]
     outcomes: serving.RequestOutcomes
     count_download: Callable[[int], None]
 
@@ -126,6 +137,10 @@ async def _answer_request(
     route = DOWNLOAD_PATH if DOWNLOAD_PATTERN.fullmatch(request.path) else request.path
     try:
         result = await service.handle_request(request, connection)
+        if isinstance(result, PartialBody):
+            start = SiteResponse(request.request_id, body=result.start, is_partial=True)
+            channel.send_frame(msgspec.msgpack.encode(start))
+            result = await result.create_remainder()
     except serving.REFUSED_ERRORS as error:
         refusal = serving.describe_error(error)
         closes_connection = service.outcomes.record_refusal(route, refusal)

@@ -42,7 +42,7 @@ from mtfed.coordinator.processes.channel import Channel
 from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.endpoint import PROTOCOL_HEADER
+from mtfed.protocol.endpoint import CONTENT_TYPE, PROTOCOL_HEADER
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, CallerIdentity
 from mtfed.runtime.concurrency import cancel_tasks
@@ -89,6 +89,8 @@ class _Frontend(web.Server):
         self._ids = itertools.count()
         self._connection_ids: dict[web.RequestHandler, int] = {}
         self._responses: dict[int, asyncio.Future[SiteResponse]] = {}
+        self._remainders: dict[int, asyncio.Future[SiteResponse]] = {}
+        """By request, from the arrival of a partial response until the request's task takes it."""
         self._site_keys: dict[str, bytes] = {}
 
     def receive_frame(self, frame: Buffer) -> None:
@@ -96,6 +98,9 @@ class _Frontend(web.Server):
             case SiteResponse():
                 if (response := self._responses.pop(message.request_id, None)) and not response.done():
                     response.set_result(message)
+                    if message.is_partial:
+                        remainder = asyncio.get_running_loop().create_future()
+                        self._responses[message.request_id] = self._remainders[message.request_id] = remainder
             case SiteKey():
                 self._site_keys[message.site_id] = message.public_key
             case Ping():
@@ -213,7 +218,12 @@ class _Frontend(web.Server):
         )
         self._send_message(msgspec.structs.replace(message, verified_key=self._find_signing_key(message)))
         future = self._responses[message.request_id] = asyncio.get_running_loop().create_future()
-        answer: SiteResponse = await future
+        try:
+            answer: SiteResponse = await future
+        finally:
+            remainder = self._remainders.pop(message.request_id, None)
+        if remainder is not None:
+            return await _send_parts(request, answer.body, remainder)
         if is_download and answer.status == 200:
             return await self._send_artifact(request, answer)
         response = serving.create_encoded_response(answer.body, status=answer.status)
@@ -237,3 +247,19 @@ class _Frontend(web.Server):
             return await serving.send_file(request, Path(answer.file_path), on_chunk=sizes.append)
         finally:
             self._send_message(DownloadEnded(sum(sizes)))
+
+
+async def _send_parts(
+    request: web.BaseRequest, start: bytes, remainder: asyncio.Future[SiteResponse]
+) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
+    with contextlib.suppress(OSError):  # Includes the timeout.
+        async with asyncio.timeout(serving.STALL_TIMEOUT_SECONDS):
+            await response.prepare(request)
+            await response.write(start)
+            if (answer := await remainder).status == 200:
+                await response.write_eof(answer.body)
+                return response
+    if request.transport is not None:
+        request.transport.abort()
+    return response

@@ -61,6 +61,8 @@ class SiteResponse(_Message, frozen=True):
     file_path: str | None = None
     """The file to send in place of `body`."""
     closes_connection: bool = False
+    is_partial: bool = False
+    """Whether a second response with the same `request_id` has the rest of `body`."""
 
 
 class SiteKey(_Message, frozen=True):

@@ -17,7 +17,7 @@ from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import MtfedError, UnavailableError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
@@ -38,8 +38,10 @@ from mtfed.updates.assignments import create_assignment
 
 _OPENING_WAIT_SECONDS = 0.5
 """How long after a commit a poll waits for the next round, so that one response has the step and the plan."""
+_MINIMUM_OPENING_WAIT_SECONDS, _MAXIMUM_OPENING_WAIT_SECONDS = 0.1, 2.0
+"""It also waits while its step is on the link. The maximum is half of a site's shortest timeout."""
 _MAXIMUM_WAITING_SITE_COUNT = 500
-"""Opening a larger round takes longer than a second poll, so it overlaps the step's download instead."""
+"""Opening a larger round takes longer than a second poll, so it only overlaps the step's download."""
 _LONG_HEARTBEAT_SECONDS = HEARTBEAT_SECONDS + 2
 """For those larger federations, whose rounds are longer. A site's timeout is at least 2 s longer still."""
 
@@ -66,12 +68,40 @@ class Polling:
         transfer_size = 0
         try:
             response = await self._wait_for_change(site, request)
-            if artifacts := response.artifacts:
-                transfer_size = len(artifacts.step) + len(artifacts.header)
+            if transfer_size := _get_transfer_size(response):
                 self._metrics.downloaded_bytes.inc(transfer_size)
             return response
         finally:
             self._monitor.record_poll_end(site, transfer_size=transfer_size)
+
+    def get_opening_deadline(self, request: PollRequest, response: PollResponse) -> float | None:
+        """Return the monotonic time until which `response` waits for the next round, or None if it ends."""
+        view, now = self._view, time.monotonic()
+        is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
+        if not (is_due and response.artifacts and response.assignment is None):
+            return None
+        step_seconds = compute_transfer_seconds(
+            len(response.artifacts.step), request.uplink_kilobits_per_second or math.inf
+        )
+        deadline = now + min(step_seconds, _MAXIMUM_OPENING_WAIT_SECONDS)
+        if len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT:
+            deadline = max(deadline, view.round_changed_at + _OPENING_WAIT_SECONDS)
+        return deadline if deadline - now >= _MINIMUM_OPENING_WAIT_SECONDS else None
+
+    async def wait_for_assignment(
+        self, site: AuthenticatedSite, request: PollRequest, response: PollResponse, *, deadline: float
+    ) -> Assignment | None:
+        """Return the assignment that completes `response`, unless its other fields have become outdated."""
+        view, assignment = self._view, None
+        if view.round.state is RoundState.FINISHED:
+            await view.round_changed.wait(deadline - time.monotonic())
+        await self._admission.wait_for_turn()
+        with contextlib.suppress(MtfedError):  # The site's next poll meets the same error.
+            self._check_access(site.site_id)
+            assignment = await self._find_assignment(site, request.handled_round)
+        self._monitor.record_poll_end(site, transfer_size=_get_transfer_size(response))
+        is_current = (view.round.latest, view.settings.hash_tasks()) == (response.latest, response.tasks_hash)
+        return assignment if is_current else None
 
     async def _end_idling(self) -> None:
         """Concurrent polls share one write. If that fails, the site's next poll repeats it."""
@@ -111,8 +141,6 @@ class Polling:
                 await self._end_idling()
             record = view.round
             if site.lacks_version(record.latest.version):
-                if self._can_attach_artifacts(site, request, record.latest):
-                    await self._wait_for_opening(request)
                 break
             if await self._find_plan(site, request.handled_round):
                 break
@@ -166,20 +194,6 @@ class Polling:
             and latest.step_size <= MAXIMUM_ATTACHED_STEP_SIZE
         )
 
-    async def _wait_for_opening(self, request: PollRequest) -> None:
-        """A slow link starts on the step at once, and the round opens during its transfer."""
-        view = self._view
-        is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
-        step_seconds = compute_transfer_seconds(
-            view.round.latest.step_size, request.uplink_kilobits_per_second or math.inf
-        )
-        if (
-            is_due
-            and len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT
-            and step_seconds < _OPENING_WAIT_SECONDS / 2
-        ):
-            await view.round_changed.wait(view.round_changed_at + _OPENING_WAIT_SECONDS - time.monotonic())
-
     async def _find_artifacts(self, latest: VersionRecord) -> VersionArtifacts | None:
         """Return None if a blob is unavailable. The site then meets that error in its download."""
         with contextlib.suppress(UnavailableError):
@@ -218,3 +232,7 @@ class Polling:
         if view.round.quorums is None:  # The first round waits for its sites.
             return None
         return view.get_seconds_to_next_round()
+
+
+def _get_transfer_size(response: PollResponse) -> int:
+    return len(artifacts.step) + len(artifacts.header) if (artifacts := response.artifacts) else 0

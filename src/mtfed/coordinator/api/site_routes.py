@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.authentication import SiteAuthenticator, parse_caller, verify_request
-from mtfed.coordinator.api.dispatch import Connection
+from mtfed.coordinator.api.dispatch import Connection, PartialBody, ResponseBody
 from mtfed.coordinator.api.frontend_messages import DOWNLOAD_PATTERN, SiteRequest
 from mtfed.coordinator.api.polling import Polling
 from mtfed.coordinator.blobs.history import History
@@ -43,7 +43,7 @@ _SHORT_BODY_SIZE = 16 * 1024
 _MAXIMUM_CACHED_STEP_SIZE = 1024**2
 """Each download copies the step to a frontend."""
 
-_Route = Callable[[SiteRequest, Connection], Awaitable[bytes | Path]]
+_Route = Callable[[SiteRequest, Connection], Awaitable[ResponseBody]]
 
 
 @dataclass
@@ -82,7 +82,7 @@ class SiteRoutes:
                 self._create_route(site_api.GET_FEDERATION, self._get_federation),
                 self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
                 self._create_route(site_api.CLAIM_SPENDING, self._claim_spending),
-                self._create_route(site_api.POLL, self._polling.answer_poll),
+                (site_api.POLL.path, self._answer_poll),
                 self._create_route(site_api.LIST_VERSIONS, self._list_versions),
                 self._create_route(site_api.UPLOAD, self._receive_piece),
                 self._create_route(site_api.UPLOAD_PREFIX, self._receive_prefix),
@@ -97,7 +97,7 @@ class SiteRoutes:
             ]
         )
 
-    async def handle_request(self, request: SiteRequest, connection: Connection) -> bytes | Path:
+    async def handle_request(self, request: SiteRequest, connection: Connection) -> ResponseBody:
         with self._monitor.overload_detector.track_request(time.monotonic()):
             await self._admission.wait_for_turn(is_upload=len(request.body) > _SHORT_BODY_SIZE)
         if not connection.connected:  # The site has timed out, and has probably sent the request again.
@@ -117,6 +117,19 @@ class SiteRoutes:
             return encode(response)
 
         return endpoint.path, handle_request
+
+    async def _answer_poll(self, request: SiteRequest, connection: Connection) -> bytes | PartialBody:
+        """A step is on the site's link while the next round opens, and the assignment ends the same body."""
+        site, polling = await self._authenticate_site(request, connection), self._polling
+        poll = decode(request.body, site_api.PollRequest)
+        response = await polling.answer_poll(site, poll)
+        if (deadline := polling.get_opening_deadline(poll, response)) is None:
+            return encode(response)
+
+        async def encode_assignment() -> bytes:
+            return encode(await polling.wait_for_assignment(site, poll, response, deadline=deadline))
+
+        return PartialBody(encode(response).removesuffix(encode(None)), encode_assignment)
 
     async def _read_caller(self, request: SiteRequest) -> site_api.Caller:
         if request.protocol_version != str(PROTOCOL_VERSION):
