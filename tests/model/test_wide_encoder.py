@@ -197,6 +197,35 @@ def test_kernels_gradients_are_exact_for_weights_and_inputs_of_8_bits(precision,
     assert max(map(measure_error, actual, expected)) < 5e-4  # The reciprocal in tanh has 12 bits.
 
 
+@pytest.mark.parametrize("precision", ["int8"], indirect=True)
+@pytest.mark.usefixtures("_thread_count")
+@pytest.mark.parametrize("row_counts", [(1, 1), (33, 70), (288, 289), (700, 40)])
+def test_two_batches_before_one_backward_pass_each_keep_their_activations(precision, row_counts):
+    """The larger batches exceed the stored rows. The second backward pass finds no stored activations."""
+    generator = torch.manual_seed(0)
+    expansion, projection = (
+        torch.randn(shape, generator=generator) / 11 for shape in ((4096, 128), (2048, 64))
+    )
+    adapters = tuple(
+        SimpleNamespace(
+            row_hash=AxisHash(torch.randn(len(matrix), generator=generator).sign(), 11),
+            buckets=(torch.randn(11, matrix.shape[1], generator=generator) / 50).requires_grad_(),
+        )
+        for matrix in (expansion, projection)
+    )
+    batches = [torch.randn(count, 128, generator=generator).requires_grad_() for count in row_counts]
+    inputs = [*batches, *(adapter.buckets for adapter in adapters)]
+
+    def compute_loss(quantizer):
+        block = GatedBlock(expansion, projection, torch.zeros(1024), adapters, quantizer)
+        return sum(block.compute_output(hidden)[:, ::2].sum() for hidden in batches)
+
+    loss, expected = compute_loss(Quantizer()), torch.autograd.grad(compute_loss(None), inputs)
+    first, second = (torch.autograd.grad(loss, inputs, retain_graph=True) for _ in range(2))
+    assert max(map(measure_error, first, expected)) < 2 * TOLERANCES[precision]
+    assert all(map(torch.equal, first, second))
+
+
 @pytest.mark.skipif(INPUT_LIMIT < 127, reason="the other tests have run the AVX2 kernel")
 def test_kernel_for_avx2():
     environment = os.environ | {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma"}

@@ -164,9 +164,9 @@ def plan_directives(directory, label_counts, *, encoder="40m", pace="continuous"
     [
         (240, 500, {}, 96),
         (240, 500, {"pace": "fixed"}, None),
-        (240, 500, {"encoder": "small"}, None),
-        (12, 3000, {}, None),
-        (240, 40_000, {}, None),
+        (240, 500, {"encoder": "small"}, 256),
+        (12, 3000, {}, 256),
+        (240, 40_000, {}, 256),
     ],
     ids=["many sites", "fixed pace", "small encoder", "small federation", "large sites"],
 )

@@ -34,7 +34,7 @@ def add_row_limits(plan: RoundPlan, layout: Layout) -> RoundPlan:
     site_counts = Counter(task for member in plan.members.values() for task in member.label_counts)
     return replace(
         plan,
-        batch_size_limit=factor * training.batch_size if factor < MAXIMUM_BATCH_FACTOR else None,
+        batch_size_limit=min(factor, MAXIMUM_BATCH_FACTOR) * training.batch_size,
         sample_fractions={
             task: max(_FULL_SAMPLE_SITE_COUNT / count, _MINIMUM_SAMPLE_FRACTION)
             for task, count in site_counts.items()

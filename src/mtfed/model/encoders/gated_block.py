@@ -1,11 +1,12 @@
 """`WideEncoder`'s gated units on frozen matrices, without a gradient of the matrices' size.
 
 The block is `(tanh(gates + biases) * values) @ projection`, where `gates` and `values` are products of the
-input and `expansion`. Adapters add to both products, and the backward pass recomputes the activations.
-journal/wide-encoder.md and journal/integer-kernel.md have the measurements.
+input and `expansion`. Adapters add to both products. The 8-bit backward pass reads stored activations, and
+the float32 one recomputes them. See journal/wide-encoder.md, integer-kernel.md and stored-activations.md.
 """
 
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,17 +17,24 @@ from torch.nn import functional
 
 from mtfed.codec import Vector
 from mtfed.codec.buffers import allocate_array
+from mtfed.codec.kernels import CACHE_LINE_SIZE
 from mtfed.codec.parallel import run_tasks
 from mtfed.codec.subspace import AxisHash
 from mtfed.model.encoders.gated_kernels import (
     CHUNK_GATE_COUNT,
     UNIT_WEIGHT_COUNT,
+    Activations,
     Bytes,
     quantize_weights,
-    run_block,
+    run_backward_pass,
+    run_forward_pass,
 )
 from mtfed.model.encoders.trained_tensors import RowAdapter, add_expansion, add_projection
 from mtfed.model.encoders.vectors import IS_SUPPORTED, LANE_COUNT
+
+_STORED_ROW_COUNT = 288
+"""The most rows whose activations are stored, at 4 bytes a unit. It covers the largest default batch."""
+_NO_ACTIVATIONS: Activations = np.empty(0, np.int32)
 
 
 class Quantizer:
@@ -39,7 +47,7 @@ class Quantizer:
         self._scales = np.empty(0, np.float32)
 
     def quantize_matrices(self, expansion: Tensor, projection: Tensor) -> tuple[Bytes, Vector]:
-        """Return the `weights` and the `scales` of `run_block`."""
+        """Return the `weights` and the `scales` of the kernels."""
         gate_count = len(projection)
         if len(self._scales) != 3 * gate_count:
             self._weights = allocate_array(gate_count * UNIT_WEIGHT_COUNT, np.uint8)
@@ -79,8 +87,10 @@ class GatedBlock:
         gates, values = torch.mv(self.expansion, hidden).view(-1, 2, CHUNK_GATE_COUNT).unbind(1)
         return ((gates + self.biases).tanh() * values).flatten() @ self.projection
 
-    def run_pass(self, hidden: Tensor, changes: Tensor, *gradients: Tensor) -> tuple[Tensor, Tensor]:
-        """Return the frozen projection's output and the units' buckets.
+    def run_pass(
+        self, hidden: Tensor, changes: Tensor, *gradients: Tensor, activations: Activations = _NO_ACTIVATIONS
+    ) -> tuple[Tensor, Tensor]:
+        """Return the frozen projection's output and the units' buckets, and write `activations`.
 
         Given the `gradients` of those two, return the gradients of `hidden` and of `changes` instead.
         """
@@ -90,9 +100,32 @@ class GatedBlock:
             if gradients
             else (self.projection.shape[1], hashes[1].bucket_count if hashes else 0)
         )
-        run = self._run_kernel if self.quantizer and has_kernel(hidden.device) else self._run_chunks
-        result, bucket_result = run(hashes, sizes, hidden, changes, *gradients)
-        return result, bucket_result
+        weights = [axis.weights for axis in hashes] or [torch.empty(0)] * 2
+        if not (self.quantizer and has_kernel(hidden.device)):
+            results = self._run_chunks(hashes, sizes, hidden, changes, *gradients)
+        elif not gradients:
+            constants = [self.biases, *weights]
+            results = self._run_kernel(run_forward_pass, activations, constants, sizes, hidden, changes)
+        elif activations.size:
+            results = self._run_kernel(run_backward_pass, activations, weights, sizes, *gradients)
+        else:
+            parts = zip(
+                *(torch.split(item, _STORED_ROW_COUNT) for item in (hidden, changes, *gradients)), strict=True
+            )
+            results = [*map(torch.cat, zip(*itertools.starmap(self._run_both_passes, parts), strict=True))]
+        return results[0], results[1]
+
+    def allocate_activations(self, hidden: Tensor) -> Activations:
+        """Return an empty array if the backward pass must recompute them. One size serves every batch."""
+        if not (self.quantizer and has_kernel(hidden.device)) or len(hidden) > _STORED_ROW_COUNT:
+            return _NO_ACTIVATIONS
+        buffer = allocate_array(_STORED_ROW_COUNT * len(self.projection) + CACHE_LINE_SIZE, np.int32)
+        return buffer[-buffer.ctypes.data % CACHE_LINE_SIZE // buffer.itemsize :]
+
+    def _run_both_passes(self, hidden: Tensor, changes: Tensor, *gradients: Tensor) -> tuple[Tensor, Tensor]:
+        activations = self.allocate_activations(hidden)
+        self.run_pass(hidden, changes, activations=activations)
+        return self.run_pass(hidden, changes, *gradients, activations=activations)
 
     def _run_chunks(
         self, hashes: list[AxisHash[Tensor]], sizes: tuple[int, int], hidden: Tensor, *inputs: Tensor
@@ -125,33 +158,39 @@ class GatedBlock:
         return [result.T, bucket_result.T]
 
     def _run_kernel(
-        self, hashes: list[AxisHash[Tensor]], sizes: tuple[int, int], hidden: Tensor, *inputs: Tensor
+        self,
+        kernel: Callable[..., None],
+        activations: Activations,
+        constants: list[Tensor],
+        sizes: tuple[int, int],
+        *inputs: Tensor,
     ) -> list[Tensor]:
         assert self.quantizer is not None
-        weights, empty = self.quantizer.quantize_matrices(self.expansion, self.projection), torch.empty(0)
-        tensors = [self.biases, *([axis.weights for axis in hashes] or [empty, empty])]
-        tensors += [*map(_create_tiles, (hidden, *inputs)), *[empty] * (3 - len(inputs))]
-        arrays, bounds = [*map(_get_array, tensors)], _divide_gates(len(self.projection))
-        tile_count = -(-len(hidden) // LANE_COUNT)
-        results = [torch.zeros(len(bounds), tile_count, size, LANE_COUNT) for size in sizes]
+        weights = self.quantizer.quantize_matrices(self.expansion, self.projection)
+        arrays = [*weights, activations, *map(_get_array, [*constants, *map(_create_tiles, inputs)])]
+        row_count, bounds = len(inputs[0]), _divide_gates(len(self.projection))
+        results = [torch.zeros(len(bounds), -(-row_count // LANE_COUNT), size, LANE_COUNT) for size in sizes]
 
         def run_part(index: int) -> None:
-            run_block(*bounds[index], *weights, *arrays, *(_get_array(result[index]) for result in results))
+            kernel(*bounds[index], *arrays, *(_get_array(result[index]) for result in results))
 
         run_tasks(run_part, range(len(bounds)), thread_count=len(bounds))
-        return [result.sum(0).mT.flatten(0, 1)[: len(hidden)] for result in results]
+        return [result.sum(0).mT.flatten(0, 1)[:row_count] for result in results]
 
 
 class _BlockFunction(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, block: GatedBlock, hidden: Tensor, changes: Tensor) -> tuple[Tensor, Tensor]:
         context.block = block
+        context.activations = block.allocate_activations(hidden) if changes.requires_grad else _NO_ACTIVATIONS
         context.save_for_backward(hidden, changes)
-        return block.run_pass(hidden, changes)
+        return block.run_pass(hidden, changes, activations=context.activations)
 
     @staticmethod
     def backward(context: Any, *gradients: Tensor) -> tuple[Tensor | None, ...]:
-        return None, *context.block.run_pass(*context.saved_tensors, *gradients)
+        # The context outlives this pass, and the next batch must get the same memory.
+        activations, context.activations = context.activations, _NO_ACTIVATIONS
+        return None, *context.block.run_pass(*context.saved_tensors, *gradients, activations=activations)
 
 
 def has_kernel(device: torch.device) -> bool:
@@ -161,7 +200,8 @@ def has_kernel(device: torch.device) -> bool:
 def compile_block_kernel() -> None:
     weights, vector = np.empty(0, np.uint8), np.empty(0, np.float32)
     quantize_weights(0, 0, vector, vector, weights, vector)
-    run_block(0, 0, weights, *[vector] * 10)
+    run_forward_pass(0, 0, weights, vector, _NO_ACTIVATIONS, *[vector] * 7)
+    run_backward_pass(0, 0, weights, vector, _NO_ACTIVATIONS, *[vector] * 6)
 
 
 def _divide_gates(gate_count: int) -> list[tuple[int, int]]:

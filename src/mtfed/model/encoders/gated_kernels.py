@@ -19,9 +19,13 @@ from mtfed.model.encoders.vectors import (
     approximate_reciprocal,
     clip_vector,
     create_vector,
+    load_gates,
+    load_values,
     load_vector,
     multiply_quads,
     pack_quads,
+    prefetch_line,
+    store_activations,
     store_vector,
     update_magnitude,
 )
@@ -36,9 +40,15 @@ UNIT_WEIGHT_COUNT = 2 * INPUT_SIZE + OUTPUT_SIZE
 _GROUP_SIZE = 64
 """The quantized weights have the gates', the values' and the projection's rows of each group of units."""
 _EXPANSION_SIZE = 2 * _GROUP_SIZE * INPUT_SIZE
+_TILE_SIZE = _GROUP_SIZE * LANE_COUNT
+"""The values of one group of units in one tile of rows."""
+_PREFETCH_DISTANCE = 1024
+"""In quads."""
 _SMALLEST_MAGNITUDE = np.float32(1e-30)
 
 Bytes = NDArray[np.uint8]
+Activations = NDArray[np.int32]
+"""Each unit's gate and value for each row of the tiles. It starts at a cache line."""
 
 
 @compile_inexact_kernel
@@ -136,36 +146,39 @@ def _compute_tanh(values: Any) -> Any:
 
 
 @compile_kernel
-def run_block(
+def _advance_bucket(bucket: int, bucket_count: int) -> int:
+    return bucket + 1 if bucket + 1 < bucket_count else 0
+
+
+@compile_kernel
+def _add_vector(array: Vector, start: int, vector: Any) -> None:
+    store_vector(array, start, load_vector(array, start) + vector)
+
+
+@compile_kernel
+def run_forward_pass(
     first_gate: int,
     stop_gate: int,
     weights: Bytes,
     scales: Vector,
+    activations: Activations,
     biases: Vector,
     row_weights: Vector,
     unit_weights: Vector,
     hidden: Vector,
     changes: Vector,
-    output_gradient: Vector,
-    bucket_gradient: Vector,
-    result: Vector,
-    bucket_result: Vector,
+    output: Vector,
+    unit_buckets: Vector,
 ) -> None:
-    """Run the forward pass if `output_gradient` is empty, and otherwise the backward pass.
+    """Add to `output` and to `unit_buckets`, and write `activations` unless that is empty.
 
-    The results, which are accumulated, are the output and the units' buckets, or the gradients of `hidden`
-    and of `changes`. If `changes` is empty, so are the hashes' weights and the buckets.
+    If `changes` is empty, so are the hashes' weights and `unit_buckets`.
     """
-    is_backward, is_adapted = output_gradient.size > 0, changes.size > 0
-    row_count = hidden.size // INPUT_SIZE
-    change_count = max(changes.size // row_count, 1)
-    bucket_count = max((bucket_gradient if is_backward else bucket_result).size // row_count, 1)
+    row_count, is_adapted = hidden.size // INPUT_SIZE, changes.size > 0
+    change_count, bucket_count = max(changes.size // row_count, 1), max(unit_buckets.size // row_count, 1)
     hidden_quads, hidden_scales = _quantize_tiles(hidden, INPUT_SIZE)
-    gradient_quads, gradient_scales = _quantize_tiles(output_gradient, OUTPUT_SIZE)
     weight_quads, columns = weights.view(np.uint32), _allocate_scratch(_EXPANSION_SIZE // 4).view(np.uint32)
-    value_offset = _GROUP_SIZE * LANE_COUNT
-    products, unit_gradients = _allocate_scratch(2 * value_offset), _allocate_scratch(value_offset)
-    quads = _allocate_scratch(2 * value_offset // 4)
+    products, quads = _allocate_scratch(2 * _TILE_SIZE), _allocate_scratch(_TILE_SIZE // 4)
     for first in range(first_gate, stop_gate, _GROUP_SIZE):
         gate_row = first + first // CHUNK_GATE_COUNT * CHUNK_GATE_COUNT
         value_row, weight_start = gate_row + CHUNK_GATE_COUNT, first * UNIT_WEIGHT_COUNT
@@ -174,68 +187,116 @@ def run_block(
             multiply_quads(
                 products, 0, 2 * _GROUP_SIZE, False, weight_quads, weight_start // 4, INPUT_SIZE // 4, 1,
                 hidden_quads, row * INPUT_SIZE // 4, INPUT_SIZE // 4, load_vector(hidden_scales, row),
+                weight_quads, weight_start // 4 + _PREFETCH_DISTANCE, 1,
             )
-            if is_backward:
-                multiply_quads(
-                    unit_gradients, 0, _GROUP_SIZE, False,
-                    weight_quads, (weight_start + _EXPANSION_SIZE) // 4, OUTPUT_SIZE // 4, 1,
-                    gradient_quads, row * OUTPUT_SIZE // 4, OUTPUT_SIZE // 4,
-                    load_vector(gradient_scales, row),
-                )
             # fmt: on
-            if not row and is_backward:  # The products above have brought the weights into the cache.
-                _interleave_rows(columns, weights[weight_start:], 2 * _GROUP_SIZE, INPUT_SIZE)
-            elif not row:
+            if not row:  # The product above has brought the weights into the cache.
                 _interleave_rows(columns, weights[weight_start + _EXPANSION_SIZE :], _GROUP_SIZE, OUTPUT_SIZE)
             gate_bucket, value_bucket = gate_row % change_count, value_row % change_count
             unit_bucket, largest = first % bucket_count, create_vector(_SMALLEST_MAGNITUDE)
             for unit in range(_GROUP_SIZE):
                 start, scale_index = unit * LANE_COUNT, 3 * first + unit
-                gate_scale, value_scale = (
-                    scales[np.uintp(scale_index)],
-                    scales[np.uintp(scale_index + _GROUP_SIZE)],
+                gate = scales[np.uintp(scale_index)] * load_vector(products, start)
+                gate = gate + biases[np.uintp(first % CHUNK_GATE_COUNT + unit)]
+                value = scales[np.uintp(scale_index + _GROUP_SIZE)] * load_vector(
+                    products, _TILE_SIZE + start
                 )
-                unit_scale = scales[np.uintp(scale_index + 2 * _GROUP_SIZE)]
-                gate = (
-                    gate_scale * load_vector(products, start)
-                    + biases[np.uintp(first % CHUNK_GATE_COUNT + unit)]
-                )
-                value = value_scale * load_vector(products, value_offset + start)
-                gate_start = row * change_count + gate_bucket * LANE_COUNT
-                value_start = row * change_count + value_bucket * LANE_COUNT
-                unit_start = row * bucket_count + unit_bucket * LANE_COUNT
-                gate_weight = value_weight = unit_weight = np.float32(0)
                 if is_adapted:
-                    gate_weight = row_weights[np.uintp(gate_row + unit)]
-                    value_weight = row_weights[np.uintp(value_row + unit)]
-                    unit_weight = unit_weights[np.uintp(first + unit)]
-                    gate = gate + gate_weight * load_vector(changes, gate_start)
-                    value = value + value_weight * load_vector(changes, value_start)
+                    change = load_vector(changes, row * change_count + gate_bucket * LANE_COUNT)
+                    gate = gate + row_weights[np.uintp(gate_row + unit)] * change
+                    change = load_vector(changes, row * change_count + value_bucket * LANE_COUNT)
+                    value = value + row_weights[np.uintp(value_row + unit)] * change
                 gate = _compute_tanh(gate)
-                if is_backward:
-                    gradient = unit_scale * load_vector(unit_gradients, start)
-                    gradient = gradient + unit_weight * load_vector(bucket_gradient, unit_start)
-                    gate, value = gradient * value * (1 - gate * gate), gradient * gate
-                    total = load_vector(bucket_result, gate_start) + gate_weight * gate
-                    store_vector(bucket_result, gate_start, total)
-                    total = load_vector(bucket_result, value_start) + value_weight * value
-                    store_vector(bucket_result, value_start, total)
-                    gate, value = gate_scale * gate, value_scale * value
-                    store_vector(products, start, gate)
-                    store_vector(products, value_offset + start, value)
-                    largest = update_magnitude(update_magnitude(largest, gate), value)
-                else:
-                    value = gate * value
-                    if is_adapted:
-                        total = load_vector(bucket_result, unit_start) + unit_weight * value
-                        store_vector(bucket_result, unit_start, total)
-                    store_vector(products, start, unit_scale * value)
-                    largest = update_magnitude(largest, unit_scale * value)
-                gate_bucket = gate_bucket + 1 if gate_bucket + 1 < change_count else 0
-                value_bucket = value_bucket + 1 if value_bucket + 1 < change_count else 0
-                unit_bucket = unit_bucket + 1 if unit_bucket + 1 < bucket_count else 0
-            size, count = (INPUT_SIZE, 2 * _GROUP_SIZE) if is_backward else (OUTPUT_SIZE, _GROUP_SIZE)
-            row_scales = _store_quads(quads, 0, products, 0, count, largest)
+                if activations.size:
+                    store_activations(activations, first * row_count + row * _GROUP_SIZE + start, gate, value)
+                value = gate * value
+                if is_adapted:
+                    unit_start = row * bucket_count + unit_bucket * LANE_COUNT
+                    _add_vector(unit_buckets, unit_start, unit_weights[np.uintp(first + unit)] * value)
+                value = scales[np.uintp(scale_index + 2 * _GROUP_SIZE)] * value
+                store_vector(products, start, value)
+                largest = update_magnitude(largest, value)
+                gate_bucket = _advance_bucket(gate_bucket, change_count)
+                value_bucket = _advance_bucket(value_bucket, change_count)
+                unit_bucket = _advance_bucket(unit_bucket, bucket_count)
+            row_scales = _store_quads(quads, 0, products, 0, _GROUP_SIZE, largest)
+            # fmt: off
             multiply_quads(
-                result, row * size, size, True, columns, 0, 1, size, quads, 0, count // 4, row_scales
+                output, row * OUTPUT_SIZE, OUTPUT_SIZE, True, columns, 0, 1, OUTPUT_SIZE,
+                quads, 0, _GROUP_SIZE // 4, row_scales,
+                weight_quads, (first + _GROUP_SIZE) * UNIT_WEIGHT_COUNT // 4, 1,
             )
+            # fmt: on
+
+
+@compile_kernel
+def run_backward_pass(
+    first_gate: int,
+    stop_gate: int,
+    weights: Bytes,
+    scales: Vector,
+    activations: Activations,
+    row_weights: Vector,
+    unit_weights: Vector,
+    output_gradient: Vector,
+    bucket_gradient: Vector,
+    hidden_gradient: Vector,
+    change_gradient: Vector,
+) -> None:
+    """Add to `hidden_gradient` and to `change_gradient`, for the forward pass that wrote `activations`."""
+    row_count = output_gradient.size // OUTPUT_SIZE
+    change_count, bucket_count = change_gradient.size // row_count, bucket_gradient.size // row_count
+    gradient_quads, gradient_scales = _quantize_tiles(output_gradient, OUTPUT_SIZE)
+    weight_quads, columns = weights.view(np.uint32), _allocate_scratch(_EXPANSION_SIZE // 4).view(np.uint32)
+    products, quads = _allocate_scratch(2 * _TILE_SIZE), _allocate_scratch(2 * _TILE_SIZE // 4)
+    for first in range(first_gate, stop_gate, _GROUP_SIZE):
+        gate_row = first + first // CHUNK_GATE_COUNT * CHUNK_GATE_COUNT
+        value_row, weight_start = gate_row + CHUNK_GATE_COUNT, first * UNIT_WEIGHT_COUNT
+        next_start = weight_start + _GROUP_SIZE * UNIT_WEIGHT_COUNT
+        _interleave_rows(columns, weights[weight_start:], 2 * _GROUP_SIZE, INPUT_SIZE)
+        for row in range(0, row_count, LANE_COUNT):
+            # fmt: off
+            multiply_quads(
+                products, 0, _GROUP_SIZE, False,
+                weight_quads, (weight_start + _EXPANSION_SIZE) // 4, OUTPUT_SIZE // 4, 1,
+                gradient_quads, row * OUTPUT_SIZE // 4, OUTPUT_SIZE // 4, load_vector(gradient_scales, row),
+                weight_quads, (next_start + _EXPANSION_SIZE) // 4, 1,
+            )
+            # fmt: on
+            gate_bucket, value_bucket = gate_row % change_count, value_row % change_count
+            unit_bucket, largest = first % bucket_count, create_vector(_SMALLEST_MAGNITUDE)
+            tile_start = first * row_count + row * _GROUP_SIZE
+            for unit in range(_GROUP_SIZE):
+                start, scale_index = unit * LANE_COUNT, 3 * first + unit
+                for offset in range(0, 0 if row else 2 * INPUT_SIZE, CACHE_LINE_SIZE):
+                    prefetch_line(weights, next_start + 2 * INPUT_SIZE * unit + offset)
+                gradient = load_vector(bucket_gradient, row * bucket_count + unit_bucket * LANE_COUNT)
+                gradient = unit_weights[np.uintp(first + unit)] * gradient
+                gradient = gradient + scales[np.uintp(scale_index + 2 * _GROUP_SIZE)] * load_vector(
+                    products, start
+                )
+                gate, value = (
+                    load_gates(activations, tile_start + start),
+                    load_values(activations, tile_start + start),
+                )
+                gate, value = gradient * value * (1 - gate * gate), gradient * gate
+                gate_start = row * change_count + gate_bucket * LANE_COUNT
+                _add_vector(change_gradient, gate_start, row_weights[np.uintp(gate_row + unit)] * gate)
+                value_start = row * change_count + value_bucket * LANE_COUNT
+                _add_vector(change_gradient, value_start, row_weights[np.uintp(value_row + unit)] * value)
+                gate = scales[np.uintp(scale_index)] * gate
+                value = scales[np.uintp(scale_index + _GROUP_SIZE)] * value
+                store_vector(products, start, gate)
+                store_vector(products, _TILE_SIZE + start, value)
+                largest = update_magnitude(update_magnitude(largest, gate), value)
+                gate_bucket = _advance_bucket(gate_bucket, change_count)
+                value_bucket = _advance_bucket(value_bucket, change_count)
+                unit_bucket = _advance_bucket(unit_bucket, bucket_count)
+            row_scales = _store_quads(quads, 0, products, 0, 2 * _GROUP_SIZE, largest)
+            # fmt: off
+            multiply_quads(
+                hidden_gradient, row * INPUT_SIZE, INPUT_SIZE, True, columns, 0, 1, INPUT_SIZE,
+                quads, 0, 2 * _GROUP_SIZE // 4, row_scales,
+                activations, tile_start + _TILE_SIZE, _EXPANSION_SIZE // 4 // _TILE_SIZE,
+            )
+            # fmt: on

@@ -14,6 +14,8 @@ from numba.core import cgutils
 from numba.core.registry import cpu_target
 from numba.extending import intrinsic, models, overload, register_model
 
+from mtfed.codec.kernels import CACHE_LINE_SIZE
+
 _TARGET_FEATURES = set(cpu_target.target_context.codegen().magic_tuple()[2].split(","))
 IS_SUPPORTED = {"+avx2", "+fma"} <= _TARGET_FEATURES
 _HAS_VNNI = {"+avx512vnni", "+avx512bw"} <= _TARGET_FEATURES
@@ -26,8 +28,9 @@ INPUT_LIMIT = 127 if _HAS_VNNI else 63
 """The largest magnitude of a product's input. AVX2 adds two products in 16 bits, which must not saturate."""
 WEIGHT_OFFSET = 128
 """The instructions need one unsigned operand, so a weight is stored plus this."""
-_PREFETCH_DISTANCE = 1024
-"""In quads."""
+_GATE_BIT_COUNT = 13
+"""A stored activation has a fixed-point gate in these low bits, and a float32's other bits for the value."""
+_GATE_SCALE = 4080
 _ROUNDING_OFFSET = 1.5 * 2**23
 """Added to a small float32, it leaves the nearest integer in the low bits."""
 
@@ -171,9 +174,33 @@ def _generate_quads(builder: _Builder, *vectors: Any) -> Any:
     return code.bitcast(quads, _VECTOR)
 
 
+def _generate_activation_store(builder: _Builder, array: Any, start: Any, gates: Any, values: Any) -> None:
+    code, mask = builder.code, (1 << _GATE_BIT_COUNT) - 1
+    gates = code.fmul(gates, _VECTOR(_GATE_SCALE), flags=["contract"])
+    gates = code.bitcast(code.fadd(gates, _VECTOR(_ROUNDING_OFFSET), flags=["contract"]), _INTEGER_VECTOR)
+    values = code.add(code.bitcast(values, _INTEGER_VECTOR), _INTEGER_VECTOR(mask // 2))
+    words = code.or_(code.and_(values, _INTEGER_VECTOR(~mask)), code.and_(gates, _INTEGER_VECTOR(mask)))
+    store = code.store(words, builder.get_pointer(array, start, _INTEGER_VECTOR), align=CACHE_LINE_SIZE)
+    store.set_metadata("nontemporal", code.module.add_metadata([_INTEGER(1)]))
+
+
+def _generate_gate_load(builder: _Builder, array: Any, start: Any) -> Any:
+    code, shift = builder.code, 32 - _GATE_BIT_COUNT
+    gates = code.sitofp(
+        code.shl(builder.load(array, start, _INTEGER_VECTOR), _INTEGER_VECTOR(shift)), _VECTOR
+    )
+    return code.fmul(gates, _VECTOR(2.0**-shift / _GATE_SCALE), flags=["contract"])
+
+
+def _generate_value_load(builder: _Builder, array: Any, start: Any) -> Any:
+    words, mask = builder.load(array, start, _INTEGER_VECTOR), _INTEGER_VECTOR(-1 << _GATE_BIT_COUNT)
+    return builder.code.bitcast(builder.code.and_(words, mask), _VECTOR)
+
+
 def _generate_product(builder: _Builder, *arguments: Any) -> None:
     sums, sum_start, sum_count, accumulates = arguments[:4]
-    weights, weight_start, sum_stride, input_stride, inputs, input_start, input_count, scales = arguments[4:]
+    weights, weight_start, sum_stride, input_stride = arguments[4:8]
+    inputs, input_start, input_count, scales, prefetched, prefetch_start, prefetch_divisor = arguments[8:]
     code, offset, index_type = builder.code, builder.get_offset, sum_start.type
 
     def multiply_weights(initial_values: list[Any], load_weights: Callable[[Any], list[Any]]) -> list[Any]:
@@ -195,8 +222,10 @@ def _generate_product(builder: _Builder, *arguments: Any) -> None:
     with cgutils.for_range_slice(code, index_type(0), sum_count, index_type(_SUM_COUNT)) as (first_sum, _):
 
         def load_weights(input_index: Any) -> list[Any]:
-            consumed = offset(offset(weight_start, first_sum, input_count), input_index, _SUM_COUNT)
-            builder.prefetch_line(weights, offset(consumed, _PREFETCH_DISTANCE, 1))
+            quad_count = offset(code.mul(first_sum, input_count), input_index, _SUM_COUNT)
+            builder.prefetch_line(
+                prefetched, offset(prefetch_start, code.udiv(quad_count, prefetch_divisor), 1)
+            )
             first = offset(offset(weight_start, first_sum, sum_stride), input_index, input_stride)
             return [
                 builder.load(weights, offset(first, index, sum_stride), _INTEGER)
@@ -225,10 +254,19 @@ approximate_reciprocal = _define_operation(_vector_type, _generate_reciprocal)
 """`approximate_reciprocal(vector)`, to 12 bits or more."""
 pack_quads = _define_operation(_vector_type, _generate_quads)
 """`pack_quads(first, second, third, fourth)` rounds corresponding lanes, and returns their signed quads."""
+store_activations = _define_operation(numba.void, _generate_activation_store, has_indexes=True)
+"""`store_activations(array, start, gates, values)` bypasses the cache. `start` begins a cache line."""
+load_gates = _define_operation(_vector_type, _generate_gate_load, has_indexes=True)
+"""`load_gates(array, start)`, which were between -1 and 1, to within 2e-4."""
+load_values = _define_operation(_vector_type, _generate_value_load, has_indexes=True)
+"""`load_values(array, start)`, to 11 bits."""
+prefetch_line = _define_operation(numba.void, _Builder.prefetch_line, has_indexes=True)
+"""`prefetch_line(array, index)`. The index may be beyond the array."""
 multiply_quads = _define_operation(numba.void, _generate_product, has_indexes=True)
 """`multiply_quads(sums, sum_start, sum_count, accumulates, weights, weight_start, sum_stride, input_stride,
-inputs, input_start, input_count, scales)`
+inputs, input_start, input_count, scales, prefetched, prefetch_start, prefetch_divisor)`
 
 Vector i of `sums` becomes, or gains, `scales` times the sum over k of the quad `weights[weight_start +
 i * sum_stride + k * input_stride]` times vector k of `inputs`. `sum_count` is a multiple of 8.
+It also prefetches one item of `prefetched` for every `prefetch_divisor` quads of `weights`.
 """
