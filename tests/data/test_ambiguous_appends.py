@@ -1,4 +1,4 @@
-"""Appends that lose an OMOP visit or keep a corrected row."""
+"""An append loses no OMOP visit and keeps no corrected row, or else asks."""
 
 import contextlib
 
@@ -8,7 +8,6 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
 from mtfed.protocol.errors import DataError
 from tests.data.samples import list_events
-from tests.support.open_bugs import mark_open_bug
 
 EVENT_HEADER = "subject_id,time,code,numeric_value\n"
 OMOP_HEADERS = {
@@ -46,7 +45,6 @@ def append_export(tmp_path, directory):
     return run_import
 
 
-@mark_open_bug("a visit of another identifier is matched with any open visit of its concept and date")
 @pytest.mark.parametrize("answer", [None, "add"])
 def test_the_end_of_another_stay_releases_no_diagnosis_of_an_open_stay(append_export, directory, answer):
     diagnosis = "1,1,320128,2024-05-01,32821,8\n"
@@ -56,7 +54,6 @@ def test_the_end_of_another_stay_releases_no_diagnosis_of_an_open_stay(append_ex
     assert [time.year for _, time, *_ in list_events(directory, "OMOP//320128")] == [9999]
 
 
-@mark_open_bug("the stored answer about results also replaces a visit of another identifier and end")
 def test_a_second_stay_of_one_date_removes_no_fatal_discharge(append_export, directory):
     append_export({"visit_occurrence": FATAL_STAY}, changed_results="replace")
     with contextlib.suppress(DataError):
@@ -64,7 +61,6 @@ def test_a_second_stay_of_one_date_removes_no_fatal_discharge(append_export, dir
     assert list_events(directory, "HOSPITAL_DISCHARGE//DIED")
 
 
-@mark_open_bug("an equal end outranks another identifier, also under add")
 def test_a_second_outpatient_visit_of_one_date_is_added(append_export, directory):
     for number in (7, 8):
         append_export(
@@ -75,7 +71,7 @@ def test_a_second_outpatient_visit_of_one_date_is_added(append_export, directory
 
 @pytest.mark.parametrize(
     "other_correction",
-    ["", pytest.param("1,1,320128,2024-04-20,32817,\n", marks=mark_open_bug("one vote clears all ids"))],
+    ["", "1,1,320128,2024-04-20,32817,\n", "1,3,201826,2024-05-01,32817,\n9,1,201826,2024-05-02,32817,\n"],
 )
 def test_a_correction_of_another_row_leaves_a_new_row_correctable(append_export, directory, other_correction):
     for lines in (
@@ -87,7 +83,6 @@ def test_a_correction_of_another_row_leaves_a_new_row_correctable(append_export,
     assert [code for subject, _, code, _ in list_events(directory) if subject == 2] == ["OMOP//320128"]
 
 
-@mark_open_bug("only rows of the same subject show that the identifiers are keys")
 def test_a_complete_export_corrects_the_dates_and_outcome_of_an_only_stay(append_export, directory):
     others = "".join(f"{subject},{subject},9201,2024-05-01,2024-05-03,0\n" for subject in range(2, 50))
     for stay in ("1,1,9201,2024-04-01,2024-04-09,4216643\n", "1,1,9201,2024-05-01,2024-05-09,0\n"):
@@ -95,7 +90,6 @@ def test_a_complete_export_corrects_the_dates_and_outcome_of_an_only_stay(append
     assert not list_events(directory, "HOSPITAL_DISCHARGE//DIED")
 
 
-@mark_open_bug("add also applies to a complete export")
 def test_a_complete_renumbered_export_corrects_a_result_under_add(append_export, directory):
     rows = ["1,3016723,2024-05-01 08:10,4", "1,3016723,2024-05-01 09:10,50"]
     for export in (rows, ["2,3016723,2024-05-02 08:10,1", rows[0], "1,3016723,2024-05-01 09:10,5"]):
@@ -104,11 +98,87 @@ def test_a_complete_renumbered_export_corrects_a_result_under_add(append_export,
     assert [value for subject, *_, value in list_events(directory) if subject == 1] == [4, 5]
 
 
-@mark_open_bug("an overlap needs an earlier result of the same import")
 def test_a_complete_export_corrects_a_daily_result_without_a_question(append_export, directory):
     first = "1,2024-01-01 08:10,K,4\n"
     append_export(first)
     for value in (50, 5):
-        with contextlib.suppress(DataError):
-            append_export(f"{first}1,2024-01-02 07:10,HR,80\n1,2024-01-02 08:10,K,{value}\n")
+        append_export(f"{first}1,2024-01-02 07:10,HR,80\n1,2024-01-02 08:10,K,{value}\n")
     assert [value for *_, value in list_events(directory, "K")] == [4, 5]
+
+
+def list_days(directory, code):
+    return [time.day for _, time, *_ in list_events(directory, code)]
+
+
+@pytest.mark.parametrize(("answer", "expected_days"), [("add", [1, 9]), ("replace", [9])])
+def test_the_stored_answer_about_visits_decides_on_an_open_stay(
+    append_export, directory, answer, expected_days
+):
+    append_export({"visit_occurrence": "7,1,9201,2024-05-01,,0\n"}, changed_results="replace")
+    with pytest.raises(DataError, match="--changed-visits add"):
+        append_export({"visit_occurrence": FATAL_STAY})
+    append_export({"visit_occurrence": FATAL_STAY}, changed_visits=answer)
+    append_export({"visit_occurrence": SHORT_STAY if answer == "add" else "9" + FATAL_STAY[1:]})
+    assert list_days(directory, "HOSPITAL_DISCHARGE") == expected_days
+    assert len(list_days(directory, "HOSPITAL_ADMISSION")) == len(expected_days)
+
+
+def test_a_stay_keeps_its_diagnosis_if_it_ends_when_another_of_its_date_begins(append_export, directory):
+    diagnosis = "1,1,320128,2024-05-01,32821,7\n"
+    append_export({"visit_occurrence": "7,1,9201,2024-05-01,,0\n", "condition_occurrence": diagnosis})
+    append_export({"visit_occurrence": f"{SHORT_STAY}8,1,9201,2024-05-01,,0\n"})
+    append_export({"visit_occurrence": FATAL_STAY})
+    assert list_days(directory, "HOSPITAL_DISCHARGE") == [1, 9]
+    assert list_days(directory, "OMOP//320128") == [1]
+
+
+@pytest.mark.parametrize("first_number", [1, 1000])
+@pytest.mark.parametrize("answer", [None, "add"])
+def test_a_complete_renumbered_export_needs_no_answer(append_export, directory, answer, first_number):
+    def format_tables(number, visits, results):
+        tables = {"visit_occurrence": visits, "measurement": results}
+        return {
+            name: "".join(f"{index},{row}\n" for index, row in enumerate(rows, number))
+            for name, rows in tables.items()
+        }
+
+    visits = [f"{subject},9201,2024-05-01,2024-05-03,0" for subject in (2, 3, 4)]
+    visits.append("5,9202,2024-05-01,2024-05-01,0")
+    results = [f"{subject},3016723,2024-05-01 08:10,1" for subject in (2, 3)]
+    for number, new_visits, new_results in (
+        (
+            1,
+            ["6,9201,2024-05-01,2024-05-02,4216643", "7,9201,2024-05-01,,0"],
+            ["6,3016723,2024-05-01 07:10,50"],
+        ),
+        (
+            first_number,
+            ["6,9201,2024-05-01,2024-05-04,0", "7,9201,2024-05-01,2024-05-05,0"],
+            ["6,3016723,2024-05-01 07:10,5"],
+        ),
+    ):
+        append_export(
+            format_tables(number, visits + new_visits, results + new_results), changed_results=answer
+        )
+        visits.insert(0, "1,9201,2024-05-04,,0")
+        results.insert(0, "1,3016723,2024-05-04 08:10,1")
+    assert sorted(list_days(directory, "HOSPITAL_DISCHARGE")) == [3, 3, 3, 4, 5]
+    assert len(list_days(directory, "HOSPITAL_ADMISSION")) == 6
+    assert list_days(directory, "OUTPATIENT_VISIT") == [1]
+    assert not list_events(directory, "HOSPITAL_DISCHARGE//DIED")
+    assert sorted(value for *_, value in list_events(directory, "LOINC//2160-0")) == [1, 1, 1, 5]
+
+
+def test_dissimilar_corrections_do_not_hide_another_correction_of_their_export(append_export, directory):
+    append_export({"condition_occurrence": "".join(f"{n},{n},201826,2024-05-01,32817,\n" for n in (1, 2, 3))})
+    lines = "".join(f"{n},{n},320128,2024-05-0{day},32817,\n" for n, day in ((1, 2), (2, 2), (3, 1)))
+    append_export({"condition_occurrence": lines}, changed_results="replace")
+    assert [code for subject, _, code, _ in list_events(directory) if subject == 3] == ["OMOP//320128"]
+
+
+def test_a_repeated_baseline_does_not_show_that_an_export_overlaps(append_export):
+    baseline = "1,2024-01-01 08:10,K,4\n"
+    append_export(baseline)
+    append_export(f"{baseline}1,2024-01-02 08:10,K,4.5\n1,2024-01-03 08:10,K,5\n")
+    with pytest.raises(DataError, match="--changed-results add"):
+        append_export(f"{baseline}1,2024-01-03 08:10,K,6\n1,2024-01-04 08:10,K,4\n")

@@ -167,16 +167,22 @@ def test_each_version_of_a_stay_leaves_the_other_stay_of_its_day(append_export, 
     assert list_days(directory, "HOSPITAL_DISCHARGE") == [1, 1]
 
 
-@pytest.mark.parametrize(("answer", "expected_days"), [("add", [1, 9]), ("replace", [1])])
+@pytest.mark.parametrize(
+    ("answer", "expected_days"),
+    [
+        ({"changed_results": "add"}, [1, 9]),
+        ({"changed_visits": "add"}, [1, 9]),
+        ({"changed_visits": "replace"}, [1]),
+    ],
+)
 def test_the_answer_decides_on_another_stay_of_a_stored_date(append_export, directory, answer, expected_days):
     append_export({"visit_occurrence": FATAL_STAY})
     with pytest.raises(DataError, match="stored for that subject and date"):
         append_export({"visit_occurrence": SHORT_STAY})
-    append_export({"visit_occurrence": SHORT_STAY}, changed_results=answer)
+    append_export({"visit_occurrence": SHORT_STAY}, **answer)
     assert list_days(directory, "HOSPITAL_DISCHARGE") == expected_days
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row of visit_detail has no encounter_id")
 def test_a_repeated_icu_stay_removes_no_event_of_another_one_of_its_day(append_export, directory):
     short_stay = "1,1,32037,2024-05-01,2024-05-01\n"
     append_export({"visit_detail": f"{short_stay}2,1,32037,2024-05-01,2024-05-09\n"})
@@ -184,7 +190,6 @@ def test_a_repeated_icu_stay_removes_no_event_of_another_one_of_its_day(append_e
     assert list_days(directory, "ICU_DISCHARGE") == [1, 9]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals the stored visit, numbered anew")
 def test_an_export_of_changes_adds_a_second_visit_with_the_same_dates(append_export, directory):
     for number in (7, 8):
         visit = f"{number},1,9202,2024-05-01,2024-05-01,0\n"

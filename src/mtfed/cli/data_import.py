@@ -98,6 +98,12 @@ def import_data(
             help="Whether a row that may be a correction or a second result is added. It is stored."
         ),
     ] = None,
+    changed_visits: Annotated[
+        Literal["add", "replace"] | None,
+        typer.Option(
+            help="Whether an OMOP visit with a stored start date and a new identifier is added. It is stored."
+        ),
+    ] = None,
     export_order: Annotated[
         Literal["older", "newer"] | None,
         typer.Option(help="Whether the export is older than imported ones, and so corrects none of theirs."),
@@ -151,6 +157,7 @@ def import_data(
         similar_identifiers=similar_identifiers,
         dated_results=dated_results,
         changed_results=changed_results,
+        changed_visits=changed_visits,
         export_order=export_order,
         held_out_fraction=held_out_fraction,
         mapping_path=mapping,

@@ -11,7 +11,7 @@ from mtfed.data.importing.history import ImportHistory
 from mtfed.data.rules.calendar import is_midnight
 from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, FATAL_DISCHARGE, HOSPITAL
 from mtfed.data.sources.standard.table import AFTER_START, AT_END, REPORT_CODE
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, NO_TIME
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, NO_TIME, RECORD_ID
 from mtfed.data.store.versions import KNOWN_END_TIME
 
 OPEN_TIME = datetime(9999, 1, 1)
@@ -25,6 +25,8 @@ _CODE, _TIME, _RULE, _ID = map(pl.col, ("code", "time", ENCOUNTER_RULE, ENCOUNTE
 _IS_BOUNDARY = _CODE.is_in(START_CODES + _END_CODES)
 _IS_MOVED = pl.col("original_time_kind").is_not_null()
 
+EXPORTED_ID = _ID.str.split("/").list.first()
+"""A stored `ENCOUNTER_ID` has a suffix if another visit had its number."""
 IS_ENCOUNTER_EVENT = _IS_BOUNDARY | (_CODE == FATAL_DISCHARGE)
 HAS_TIME_OF_DAY = (pl.col("time_kind") == INSTANT) & ~is_midnight(pl.col("local_time"))
 
@@ -35,9 +37,17 @@ def has_generated_id() -> pl.Expr:
     return (_RULE.is_not_null() & (prefix == pl.col("subject_id").cast(pl.String))).fill_null(False)
 
 
+def select_record_id() -> pl.Expr:
+    """Return the `RECORD_ID` of stored rows. For an OMOP visit, release 0.5.0 stored only `ENCOUNTER_ID`."""
+    is_visit = IS_ENCOUNTER_EVENT & ~pl.col("result_id").str.starts_with("Encounter/")
+    return pl.coalesce(RECORD_ID, pl.when(is_visit).then("visit/" + EXPORTED_ID))
+
+
 def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:
     """Apply the times of the reports, and clear each `ENCOUNTER_ID` that no encounter or rule needs."""
-    rows = rows.with_columns(pl.when(IS_ENCOUNTER_EVENT | _RULE.is_not_null()).then(_ID))
+    # No record refers to a row of `visit_detail`, but two of one start need their identifiers.
+    own_id = pl.coalesce(_ID, pl.col(RECORD_ID).str.replace("/", ":"))
+    rows = rows.with_columns(pl.when(IS_ENCOUNTER_EVENT).then(own_id).when(_RULE.is_not_null()).then(_ID))
     if not (reports := rows.filter(code=REPORT_CODE)).height:
         return rows
     key = ["subject_id", "result_id"]
@@ -99,7 +109,7 @@ def apply_encounter_times(
 
 def _translate_visit_ids(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
     """An OMOP export may number its visits anew. A visit keeps the first identifier of its `result_id`."""
-    visit_key, exported_id = ["subject_id", "result_id"], _ID.str.split("/").list.first()
+    visit_key = ["subject_id", "result_id"]
     old, new = (
         table.filter(_CODE.is_in(START_CODES))
         .drop_nulls(ENCOUNTER_ID)
@@ -107,7 +117,7 @@ def _translate_visit_ids(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.Dat
         .select(*_KEY, "result_id")
         for table in (boundaries, rows)
     )
-    old = old.select(*visit_key, exported_id, stored_id=_ID)
+    old = old.select(*visit_key, EXPORTED_ID, stored_id=_ID)
     repeated = new.join(old.drop(ENCOUNTER_ID), visit_key, maintain_order="left_right")
     colliding = new.join(old, _KEY, "semi").with_columns(
         stored_id=pl.concat_str(_ID, "result_id", separator="/")

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.importing import encounters, source_records, visit_keys
+from mtfed.data.importing import encounters, row_identifiers, source_records, visit_keys
 from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.event_merge import EventMerger
@@ -107,7 +107,7 @@ class EventImporter:
             return self._resolve_reentered_rows(rows)
         rows = encounters.prepare_rows(rows).remove(pl.col("result_id").is_in(self._deleted_ids))
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
-        return source_records.remove_renumbered_ids(stored, rows)
+        return row_identifiers.assess_identifiers(stored, rows)
 
     def _resolve_reentered_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         advice = (
@@ -120,10 +120,14 @@ class EventImporter:
     def _create_history(self, batch: BatchRecord, *, asks: bool, reports: bool = False) -> ImportHistory:
         """A batch that needed no answer gets this import's. Unless it `asks`, an open question replaces."""
         default = None if asks else "replace"
+        # A batch with `add` has added its visits, whatever a later one answers. The default removes none.
+        visit_answer = "add" if batch.changed_results == "add" else self._batch.changed_visits
+        visit_answer = visit_answer or (None if asks else "add")
         batch = replace(
             batch,
             dated_results=batch.dated_results or self._batch.dated_results or default,
             changed_results=batch.changed_results or self._batch.changed_results or default,
+            changed_visits=batch.changed_visits or visit_answer,
         )
         return ImportHistory(
             [*self._history.batches, self._batch], batch, self._history.files if reports else ()

@@ -15,7 +15,7 @@ from mtfed.data.importing.second_results import select_second_results
 from mtfed.data.importing.versions import insert_late_versions, keep_replaced_versions
 from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
-from mtfed.data.store.facts import subtract_offset
+from mtfed.data.store.facts import IS_TABLE_COMPLETE, subtract_offset
 from mtfed.data.store.statuses import RETRACTED_STATUS
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.data.vocabulary import normalize_spelling
@@ -25,7 +25,7 @@ _TIME_COLUMNS = ["instant", "day", "period", "is_period", "is_dated"]
 _GROUP_KEY = [*SERIES_KEY, *_TIME_COLUMNS, "modifier", "quantity", "result_id", "has_known_kind"]
 _DETAILS = ("value", "text_value", "unit_key", "status", "known_time", "modifier", "result_id")
 """A new row repeats an equal stored result if it states none of these differently."""
-_SOURCE_FLAGS = ("has_end_time", "has_retraction_column")
+_SOURCE_FLAGS = ("has_end_time", "has_retraction_column", IS_TABLE_COMPLETE)
 _KNOWN_TIME_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 _KNOWN_TIME = subtract_offset(pl.col("known_time"), pl.col("known_utc_offset_seconds"))
 _HAS_CONTENT = pl.col("has_value") | pl.col("is_excluded") | pl.col("status").is_not_null()

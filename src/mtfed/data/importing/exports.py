@@ -76,7 +76,9 @@ class ExportReader:
             if batch.format_version > 1:
                 exports += self.split_exports(batch, rows, journal.read_deleted_ids())
             elif rows.height:
-                answered = replace(batch, dated_results="add", changed_results="replace")
+                answered = replace(
+                    batch, dated_results="add", changed_results="replace", changed_visits="replace"
+                )
                 exports.append(
                     Export(self.order.get_rank(batch, 0), answered, _fill_flags(rows), None, replaced)
                 )

@@ -39,6 +39,8 @@ class ImportOptions:
     """What a result with only a date does to another stored one of that date. None refuses it."""
     changed_results: ResultAnswer | None = None
     """The same for a row that may be a correction or a second result. None continues the last answer."""
+    changed_visits: ResultAnswer | None = None
+    """The same for an OMOP visit with the concept and start date of a stored one, but another identifier."""
     held_out_fraction: float | None = None
     """Of the new subjects. None continues that of the previous import."""
     export_order: Literal["older", "newer"] | None = None

@@ -3,6 +3,7 @@
 import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
+from mtfed.data.store.facts import IS_TABLE_COMPLETE
 from mtfed.data.store.statuses import is_correction_status, is_preliminary_status
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.protocol.errors import DataError
@@ -25,14 +26,16 @@ def select_second_results(
 ) -> pl.DataFrame:
     """Return `group` and `group_new` of those `links` of `EventMerger` whose results both count."""
     key, batch = ["group", "group_new"], history.batch
-    changes = new.filter(_IS_OTHER_RESULT, ~pl.col("is_known")).drop_nulls("instant")
+    changes = (
+        new.filter(_IS_OTHER_RESULT, ~pl.col("is_known")).remove(IS_TABLE_COMPLETE).drop_nulls("instant")
+    )
     # An export that has all results of a date also has all of each time.
     answer = batch.changed_results or ("replace" if batch.dated_results == "replace" else None)
     if answer == "replace" or not changes.height:
         return links.select(key).clear()
     results = old.filter(_IS_OTHER_RESULT)
     if not history.has_recorded_answer():
-        results = _remove_overlapped_results(results, old.filter("is_repeated"))
+        results = _remove_overlapped_results(results, old, links)
     stored, added = (
         table.group_by("group", "has_number").agg(
             pl.min("code", "source_line", "value"),
@@ -58,12 +61,21 @@ def select_second_results(
     return conflicts.select(key).unique()
 
 
-def _remove_overlapped_results(results: pl.DataFrame, repeated: pl.DataFrame) -> pl.DataFrame:
-    """An export that repeats an earlier result of one code and import would also repeat a stored result.
+def _remove_overlapped_results(results: pl.DataFrame, old: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+    """An export would also repeat a stored result if it repeats the one before it, or one of its import.
 
-    A row of another code, such as an open visit, is also repeated by an export of only changes.
+    Only earlier results of the same code count. An export of only changes may repeat an open visit.
     """
-    key = ["subject_id", "code", "batch"]
-    first_times = repeated.group_by(key).agg(first_time=pl.min("instant"))
-    results = results.join(first_times, key, "left", nulls_equal=True)
-    return results.remove(pl.col("first_time") < pl.col("instant")).join(repeated, "group", "anti")
+    series_key, instant = ["subject_id", "code"], pl.col("instant")
+    key, repeated = [*series_key, "batch"], old.filter("is_repeated")
+    first_times = repeated.group_by(key).agg(first_time=instant.min())
+    results = results.join(first_times, key, "left", nulls_equal=True).remove(pl.col("first_time") < instant)
+    results = results.join(repeated, "group", "anti").join(links, "group", "semi")
+    # A result that the export changes is neither repeated nor omitted.
+    others = pl.concat([repeated, old.remove("is_repeated").join(links, "group", "anti")])
+    others = (
+        others.drop_nulls("instant").group_by(*series_key, "instant").agg(is_overlap=pl.all("is_repeated"))
+    )
+    timed = results.drop_nulls("instant").select(*series_key, "instant", "index").sort("instant")
+    overlaps = timed.join_asof(others.sort("instant"), on="instant", by=series_key, check_sortedness=False)
+    return results.join(overlaps.filter("is_overlap"), "index", "anti")

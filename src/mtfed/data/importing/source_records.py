@@ -1,27 +1,20 @@
 """The versions of an OMOP row or a FHIR resource. A new version replaces all events of the previous one.
 
 The events of a resource, a visit or a death share a `result_id`. Those of an OMOP row share a `record_id`,
-which is no key if the ETL numbers its rows anew.
+which `row_identifiers` compares.
 """
 
 import polars as pl
 
-from mtfed.data.importing.encounters import (
-    HAS_TIME_OF_DAY,
-    IS_ENCOUNTER_EVENT,
-    START_CODES,
-    has_generated_id,
-    restore_exported_rows,
-)
+from mtfed.data.importing.encounters import IS_ENCOUNTER_EVENT, has_generated_id, restore_exported_rows
 from mtfed.data.importing.history import ImportHistory
-from mtfed.data.importing.second_results import format_result_question
+from mtfed.data.importing.row_identifiers import select_renamed_rows
 from mtfed.data.rules.records import StatedRules
 from mtfed.data.sources.standard.codes import FEMALE, MALE
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, EVENT_FACTS, RECORD_ID, RECORD_VERSION
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, EVENT_FACTS, RECORD_VERSION
 from mtfed.data.store.statuses import RETRACTED_STATUS, list_excluded_statuses
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
-from mtfed.protocol.errors import DataError
 
 _KEY = ["subject_id", "result_id"]
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
@@ -30,15 +23,8 @@ _IS_RECORD = pl.col("result_id").is_not_null() & ~has_generated_id()
 _ISSUE_TIME = pl.when(pl.col("result_id").str.starts_with("Observation/")).then(KNOWN_END_TIME)
 """Only an Observation's `known_time` is that of its version."""
 _HAS_VALUE = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
-_CONTENT = (
-    pl.when(IS_ENCOUNTER_EVENT)
-    .then(pl.col("result_id").hash())
-    .otherwise(pl.struct("code", "time", "numeric_value", "text_value").hash())
-)
 _MINIMUM_UPDATE_TIME = 10**14
 """In microseconds, which is in 1973."""
-_TABLE = pl.col(RECORD_ID).str.split("/").list.first()
-_ROW_KEY, _CONTENT_KEY = ["subject_id", RECORD_ID], ["subject_id", "content"]
 
 
 def select_last_versions(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFrame:
@@ -65,36 +51,6 @@ def select_last_versions(rows: pl.DataFrame, stated: StatedRules) -> pl.DataFram
     )
 
 
-def remove_renumbered_ids(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
-    """Clear each `record_id` that several rows have, and those of a table that was numbered anew."""
-    if not rows[RECORD_ID].count():
-        return rows
-    record_id = pl.col(RECORD_ID)
-    rows = rows.with_columns(
-        pl.when(pl.col("source_line").n_unique().over(RECORD_ID, "source_index") == 1).then(record_id)
-    )
-    old, new = (
-        _describe_rows(frame.drop_nulls(RECORD_ID)) for frame in (restore_exported_rows(stored), rows)
-    )
-    repeated = new.join(old, _CONTENT_KEY, "semi")
-    # An identifier of the same subject proves nothing by itself, because exports are sorted by subject.
-    pairs = _pair_changed_rows(old, new).join(repeated, _ROW_KEY, "anti")
-    similar = pairs.filter("is_similar")
-    contradictions = [
-        new.join(old, RECORD_ID, "semi").join(old, _ROW_KEY, "anti"),
-        repeated.join(old, [*_CONTENT_KEY, RECORD_ID], "anti"),
-        pairs.remove("has_equal_result").join(similar, _ROW_KEY, "anti"),
-    ]
-    confirmations = [repeated.join(old, [*_CONTENT_KEY, RECORD_ID], "semi"), similar]
-    votes = pl.concat(
-        frame.unique(_ROW_KEY).select("table", vote=vote)
-        for frames, vote in ((contradictions, 1), (confirmations, -1))
-        for frame in frames
-    )
-    renumbered = votes.group_by("table").sum().filter(pl.col("vote") > 0)["table"]
-    return rows.with_columns(pl.when(~_TABLE.is_in(renumbered.implode())).then(record_id))
-
-
 def replace_records(
     stored: pl.DataFrame, rows: pl.DataFrame, stated: StatedRules, history: ImportHistory
 ) -> tuple[pl.DataFrame, pl.DataFrame]:
@@ -104,7 +60,7 @@ def replace_records(
     """
     exported = restore_exported_rows(stored)
     old = exported.filter(_IS_RECORD).join(rows.filter(_IS_RECORD), _KEY, "semi")
-    indexes = [_select_renamed_rows(exported, rows, history), _select_unkeyed_genders(stored, rows, history)]
+    indexes = [select_renamed_rows(exported, rows, history), _select_unkeyed_genders(stored, rows, history)]
     if old.height:
         rows, outdated_rows = _split_outdated_versions(old, rows)
         new = rows.filter(_IS_RECORD)
@@ -231,78 +187,3 @@ def _select_unkeyed_genders(stored: pl.DataFrame, rows: pl.DataFrame, history: I
     old = stored.filter(is_gender, pl.col("result_id").is_null(), pl.col("batch").is_in(numbers))
     new = rows.filter(is_gender)
     return old.join(new, "subject_id", "semi").join(new, ["subject_id", "code"], "anti")["stored_index"]
-
-
-def _describe_rows(rows: pl.DataFrame) -> pl.DataFrame:
-    """Select what tells whether two OMOP rows are versions of one record."""
-    return rows.select(
-        *_ROW_KEY,
-        *("code", "time", "numeric_value", "text_value", "source_index", "source_line"),
-        pl.col("^stored_index$"),
-        table=_TABLE,
-        content=_CONTENT,
-        date=pl.col("local_time").dt.date(),
-        has_time_of_day=HAS_TIME_OF_DAY,
-    )
-
-
-def _pair_changed_rows(old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
-    """Pair each row of `old` that `new` does not repeat with the rows of its subject and `record_id`.
-
-    A pair `is_similar` if it may be two versions, and `is_one_visit` if it shares a start or an end time.
-    """
-
-    def is_equal(name: str) -> pl.Expr:
-        return pl.col(name).eq_missing(pl.col(f"{name}_new"))
-
-    # One visit may start when another ends.
-    is_same_boundary = pl.col("code").is_in(START_CODES) == pl.col("code_new").is_in(START_CODES)
-    has_equal_result = (
-        ~IS_ENCOUNTER_EVENT & is_equal("code") & is_equal("numeric_value") & is_equal("text_value")
-    )
-    is_similar = (
-        pl.when(IS_ENCOUNTER_EVENT)
-        .then(is_same_boundary & is_equal("date"))
-        .otherwise(is_equal("time") | (has_equal_result & _HAS_VALUE & is_equal("date")))
-    )
-    pairs = old.drop_nulls(RECORD_ID).join(new, _CONTENT_KEY, "anti").join(new, _ROW_KEY, suffix="_new")
-    return pairs.with_columns(
-        has_equal_result=has_equal_result,
-        is_similar=is_similar.any().over(*_ROW_KEY, "content"),
-        is_one_visit=(IS_ENCOUNTER_EVENT & is_same_boundary & is_equal("time") & pl.col("has_time_of_day"))
-        .any()
-        .over(*_ROW_KEY, "content"),
-    )
-
-
-def _select_renamed_rows(stored: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory) -> pl.Series:
-    """Select the `stored` rows whose `record_id` now has another code, time or value.
-
-    Repeated rows show that a subject's identifiers are keys. Unless they outnumber its changed rows, the
-    versions must also be similar. With only one of these two signs, `changed_results` decides.
-    """
-    if not (rows[RECORD_ID].count() and stored[RECORD_ID].count()):
-        return stored["stored_index"].clear()
-    old, new, group = _describe_rows(stored), _describe_rows(rows), ["subject_id", "table"]
-    repeated = new.drop_nulls(RECORD_ID).join(old.drop_nulls(RECORD_ID), _CONTENT_KEY, "semi")
-    renumbered = repeated.join(old, [*_CONTENT_KEY, RECORD_ID], "anti")
-    counts = repeated.join(renumbered, group, "anti").group_by(group).agg(key_count=pl.n_unique(RECORD_ID))
-    pairs = _pair_changed_rows(old, new).join(counts, group, "left")
-    key_count = pl.col("key_count").fill_null(0)
-    # A repeated row corrects no other record with its identifier. It may omit its own billing code.
-    is_own_event = (key_count > 0) & ~IS_ENCOUNTER_EVENT & (pl.col("time") == pl.col("time_new"))
-    is_repeated = pl.struct("subject_id", content="content_new").is_in(
-        old.select(_CONTENT_KEY).to_struct().implode()
-    )
-    pairs = pairs.filter(~is_repeated | is_own_event).with_columns(
-        is_proven=pl.col("is_one_visit")
-        | (key_count > pl.when("is_similar").then(0).otherwise(pl.n_unique(RECORD_ID).over(group)))
-    )
-    undecided = pairs.filter(~pl.col("is_proven"), pl.col("is_similar") | (key_count > 0))
-    if undecided.height and history.batch.changed_results is None:
-        row = undecided.select(
-            code="code_new", source_index="source_index_new", source_line="source_line_new"
-        )
-        raise DataError(format_result_question(history, row, "identifier"))
-    replaced = [pairs.filter("is_proven"), *[undecided] * (history.batch.changed_results == "replace")]
-    return pl.concat(replaced)["stored_index"]

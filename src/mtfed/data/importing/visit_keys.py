@@ -5,10 +5,9 @@ While an export is merged, the `result_id` of each further visit has a number as
 
 import polars as pl
 
-from mtfed.data.importing.encounters import HAS_TIME_OF_DAY, IS_ENCOUNTER_EVENT, START_CODES
+from mtfed.data.importing.encounters import EXPORTED_ID, HAS_TIME_OF_DAY, IS_ENCOUNTER_EVENT, START_CODES
 from mtfed.data.importing.history import ImportHistory
-from mtfed.data.importing.second_results import format_result_question
-from mtfed.data.store.facts import ENCOUNTER_ID
+from mtfed.data.store.facts import ENCOUNTER_ID, HAS_STABLE_ID, IS_TABLE_COMPLETE
 from mtfed.protocol.errors import DataError
 
 _KEY = ["subject_id", "result_id"]
@@ -53,25 +52,30 @@ def _number_visits(events: pl.DataFrame) -> pl.DataFrame:
 def _list_visits(events: pl.DataFrame) -> pl.DataFrame:
     visits = events.group_by(*_KEY, "number").agg(
         pl.min("code", "source_index", "source_line"),
-        exported_id=_ID.max().str.split("/").list.first(),
+        exported_id=EXPORTED_ID.max(),
         end_time=pl.col("time").filter(~_IS_START).max(),
         has_time_of_day=(HAS_TIME_OF_DAY & _IS_START).any(),
+        is_overnight=pl.col("local_time").dt.date().n_unique() > 1,
+        is_renumbered=pl.col(HAS_STABLE_ID).eq(False).any(),
+        is_complete=pl.any(IS_TABLE_COMPLETE),
     )
-    return visits.with_columns(visit_count=pl.len().over(_KEY)).sort("end_time", "number")
+    visits = visits.with_columns(pl.any("is_renumbered").over(_KEY), visit_count=pl.len().over(_KEY))
+    return visits.sort("end_time", "number")
 
 
 def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:
     """Return each `number` of `new` with the `stored_number` of its visit in `old`, or with an unused one.
 
-    An export that has all visits of a start may number them anew, so an equal end outranks the identifier.
+    An equal end outranks the identifier only in an export that has all visits of a start, numbered anew.
     """
     counts = old.group_by(_KEY).agg(stored_count=pl.len())
     new = new.join(counts, _KEY, maintain_order="left")
-    old = old.select(*_KEY, "exported_id", "end_time", stored_number="number", stored_end_time="end_time")
+    stored_columns = pl.col("number", "exported_id", "end_time").name.prefix("stored_")
+    old = old.select(*_KEY, "exported_id", "end_time", stored_columns)
     is_partial, is_any = pl.col("visit_count") < pl.col("stored_count"), pl.lit(True)
     levels: tuple[tuple[list[str], pl.Expr], ...] = (
         (["exported_id", "end_time"], is_any),
-        (["exported_id"], is_partial),
+        (["exported_id"], is_partial | ~pl.col("is_renumbered")),
         (["end_time"], is_any),
         (["exported_id"], is_any),
         ([], is_any),
@@ -84,7 +88,7 @@ def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) 
             for table in (new.filter(is_candidate), old)
         )
         pairs = left.join(right, [*key, "rank"], nulls_equal=True)
-        pairs = pairs if names else _remove_other_visits(pairs, history)
+        pairs = pairs if "exported_id" in names else _remove_other_visits(pairs, history)
         new = new.join(pairs, [*_KEY, "number"], "anti", maintain_order="left")
         old = old.join(pairs, [*_KEY, "stored_number"], "anti", maintain_order="left")
         tables.append(pairs.select(*_KEY, "number", "stored_number"))
@@ -93,12 +97,28 @@ def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) 
 
 
 def _remove_other_visits(pairs: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:
-    """`pairs` differ in identifier and end. If the stored visit has ended, a shared date proves nothing."""
-    is_undecided = pl.col("stored_end_time").is_not_null() & ~pl.col("has_time_of_day")
-    answer = history.batch.changed_results
-    if answer is None and (undecided := pairs.filter(is_undecided)).height:
-        raise DataError(format_result_question(history, undecided, "date"))
-    return pairs.remove(is_undecided) if answer == "add" else pairs
+    """Keep those `pairs` of two identifiers that are one visit. A shared date alone proves nothing."""
+    is_open = pl.col("stored_end_time").is_null()
+    has_equal_end = pl.col("end_time").eq_missing(pl.col("stored_end_time"))
+    is_renumbered = pl.col("is_renumbered") | pl.col("stored_exported_id").is_null()
+    is_proven = (
+        pl.col("has_time_of_day")
+        | (has_equal_end & pl.col("is_overnight"))
+        | (is_renumbered & (is_open | has_equal_end | pl.col("is_complete")))
+    )
+    batch, undecided = history.batch, pairs.remove(is_proven)
+    if batch.changed_visits == "replace":
+        return pairs
+    if batch.changed_results == "add":  # It removes no event, unlike `replace`.
+        undecided = undecided.filter(is_open | is_renumbered)
+    if undecided.height and batch.changed_visits is None:
+        raise DataError(
+            f"{history.locate_row(undecided.sort('source_index', 'source_line'))} has a visit, and one of "
+            "its concept with another identifier is stored for that subject and date. Pass --changed-visits "
+            "add if such a row is a second visit, or --changed-visits replace if it is the stored one, "
+            "because each export numbers its visits anew. The answer is stored"
+        )
+    return pairs.filter(is_proven)
 
 
 def _append_numbers(rows: pl.DataFrame, events: pl.DataFrame) -> pl.DataFrame:

@@ -73,6 +73,8 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     dated_results: ResultAnswer | None = None
     changed_results: ResultAnswer | None = None
     """Unlike `dated_results`, it also applies to the later imports."""
+    changed_visits: ResultAnswer | None = None
+    """So does this answer."""
     next_batch: Count | None = None
     """If the export was imported late, the first earlier batch that has a newer one."""
 

@@ -47,6 +47,7 @@ EVENT_FACTS = pl.Schema(
 
 ENCOUNTER_ID, ENCOUNTER_RULE = "encounter_id", "encounter_rule"
 RECORD_ID, RECORD_VERSION = "record_id", "record_version"
+HAS_STABLE_ID, IS_TABLE_COMPLETE = "has_stable_id", "is_table_complete"
 SOURCE_FACTS = pl.Schema(
     {
         "has_end_time": pl.Boolean(),  # `known_time` may be the row's end.
@@ -59,6 +60,8 @@ SOURCE_FACTS = pl.Schema(
         "original_time_kind": pl.String(),
         "original_utc_offset_seconds": pl.Int32(),
         RECORD_ID: pl.String(),  # An OMOP row's table and identifier.
+        HAS_STABLE_ID: pl.Boolean(),  # Whether it is a key. Null unless its export showed that.
+        IS_TABLE_COMPLETE: pl.Boolean(),  # Its export repeated the stored rows under new identifiers.
         RECORD_VERSION: pl.Int64(),  # A FHIR resource's `lastUpdated` in microseconds, or its `versionId`.
     }
 )
