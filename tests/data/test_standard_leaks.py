@@ -1,10 +1,11 @@
-"""A billed record or a late result is no feature before it is known. Unmarked cases are controls."""
+"""A billed record or a late result is no feature before it is known."""
 
 import pytest
 
 from tests.data.standard_records import (
     ADMISSION,
     COLLECTION,
+    CREATININE_CODE,
     DAY,
     DISCHARGE,
     HL7,
@@ -23,9 +24,10 @@ from tests.data.standard_records import (
     create_resource,
     create_visit,
     format_instant,
+    run_command,
 )
 from tests.support.exports import create_concept
-from tests.support.open_bugs import create_open_case, mark_open_bug
+from tests.support.open_bugs import mark_open_bug
 
 
 @pytest.fixture
@@ -33,13 +35,7 @@ def target(tmp_path):
     return ImportTarget(tmp_path)
 
 
-UNKNOWN_VISIT = "a record whose visit has no start counts as charted"
-FINAL_STATUS = "the status is not among those of a final diagnosis"
-
-
-@pytest.mark.parametrize(
-    "visit_id", [None, create_open_case(99, reason=UNKNOWN_VISIT), create_open_case(0, reason=UNKNOWN_VISIT)]
-)
+@pytest.mark.parametrize("visit_id", [None, 99, 0])
 def test_a_diagnosis_of_an_unknown_visit_is_not_known_at_the_admission(target, visit_id):
     with accept_refusal("visit_occurrence_id"):
         diagnosis = create_diagnosis(visit_occurrence_id=visit_id)
@@ -47,17 +43,14 @@ def test_a_diagnosis_of_an_unknown_visit_is_not_known_at_the_admission(target, v
         assert all(time >= DISCHARGE for time in target.list_known_times(SEPSIS_CODE))
 
 
-@pytest.mark.parametrize(
-    "status",
-    [32896, create_open_case(4230359, reason=FINAL_STATUS), create_open_case(32895, reason=FINAL_STATUS)],
-)
+@pytest.mark.parametrize("status", [32896, 4230359, 32895, 32911, 32893])
 def test_a_final_or_death_diagnosis_is_known_at_the_discharge(target, status):
     diagnosis = create_diagnosis(ADMISSION + HOUR, condition_status_concept_id=status)
     target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[diagnosis])
     assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
 
 
-@pytest.mark.parametrize("encounter", ["stay", create_open_case("ward", reason="partOf is not followed")])
+@pytest.mark.parametrize("encounter", ["stay", "ward"])
 def test_a_billed_diagnosis_of_a_ward_is_known_when_the_whole_stay_ends(target, encounter):
     ward = create_encounter("ward", end=ADMISSION + 10 * HOUR, partOf=create_reference("Encounter/stay"))
     condition = create_condition(encounter=create_reference(f"Encounter/{encounter}"))
@@ -65,9 +58,7 @@ def test_a_billed_diagnosis_of_a_ward_is_known_when_the_whole_stay_ends(target, 
     assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
 
 
-@pytest.mark.parametrize(
-    "is_translated", [False, create_open_case(True, reason="each coding is classified as billed by itself")]
-)
+@pytest.mark.parametrize("is_translated", [False, True])
 def test_each_coding_of_a_billed_procedure_is_known_at_the_discharge(target, is_translated):
     code = create_concept("http://www.cms.gov/Medicare/Coding/ICD10", "5A1945Z")
     code["coding"] += [{"system": SNOMED, "code": "40617009"}] * is_translated
@@ -78,9 +69,7 @@ def test_each_coding_of_a_billed_procedure_is_known_at_the_discharge(target, is_
     assert set(times) == {DISCHARGE}
 
 
-@pytest.mark.parametrize(
-    "has_reference", [True, create_open_case(False, reason="Encounter.diagnosis is not read")]
-)
+@pytest.mark.parametrize("has_reference", [True, False])
 def test_a_discharge_diagnosis_with_an_earlier_onset_is_known_at_the_discharge(target, has_reference):
     use = create_concept(f"{HL7}diagnosis-role", "DD")
     stay = create_encounter(diagnosis=[{"condition": create_reference("Condition/diagnosis"), "use": use}])
@@ -89,9 +78,7 @@ def test_a_discharge_diagnosis_with_an_earlier_onset_is_known_at_the_discharge(t
     assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
 
 
-@pytest.mark.parametrize(
-    "is_in_report", [True, create_open_case(False, reason="Observation.hasMember is not followed")]
-)
+@pytest.mark.parametrize("is_in_report", [True, False])
 def test_a_member_of_a_panel_is_known_when_the_report_is_issued(target, is_in_report):
     panel = create_observation("panel", "600-7", hasMember=[create_reference("Observation/organism")])
     organism = create_observation("organism", "634-6", valueString="Escherichia coli")
@@ -125,10 +112,77 @@ def test_a_dated_result_is_not_known_before_its_day_ends_west_of_utc(target):
         assert target.list_known_times("LACTATE")[0] >= end_in_new_york
 
 
-@mark_open_bug("OMOP has no time of reporting, and the import asks for no delay")
 def test_an_omop_culture_result_is_not_known_when_its_specimen_is_taken(target):
     concept = {"concept_id": 3023368, "vocabulary_id": "LOINC", "concept_code": "600-7"}
     culture = create_measurement(measurement_concept_id=3023368, unit_concept_id=0)
     with accept_refusal("delay"):
         target.import_omop(measurement=[culture], concept=[concept])
         assert target.list_known_times("LOINC//600-7")[0] > COLLECTION
+
+
+@mark_open_bug("OMOP has no time of reporting, and only a culture has a default delay")
+def test_an_omop_laboratory_result_is_not_known_when_its_specimen_is_taken(target):
+    with accept_refusal("delay"):
+        target.import_omop(measurement=[create_measurement()])
+        assert target.list_known_times(CREATININE_CODE)[0] > COLLECTION
+
+
+def test_an_omop_culture_without_a_result_is_known_when_its_specimen_is_taken(target):
+    concept = {"concept_id": 3023368, "vocabulary_id": "LOINC", "concept_code": "600-7"}
+    culture = create_measurement(measurement_concept_id=3023368, unit_concept_id=0, value_as_number=None)
+    target.import_omop(measurement=[culture], concept=[concept])
+    assert target.list_known_times("LOINC//600-7") == [COLLECTION]
+
+
+@pytest.mark.parametrize("cells", [{"condition_status_concept_id": 32899}, {"visit_occurrence_id": 99}])
+def test_a_diagnosis_that_is_charted_during_a_stay_keeps_its_time(target, cells):
+    diagnosis = create_diagnosis(ADMISSION + HOUR, **cells)
+    target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[diagnosis])
+    assert target.list_known_times(SEPSIS_CODE) == [ADMISSION + HOUR]
+
+
+@pytest.mark.parametrize(
+    ("visit_id", "time"), [(2, ADMISSION + HOUR), (None, ADMISSION + HOUR), (0, ADMISSION + 2 * DAY)]
+)
+def test_a_billed_diagnosis_waits_for_the_outer_one_of_two_nested_stays(target, visit_id, time):
+    inner_stay = create_visit(ADMISSION + HOUR, ADMISSION + DAY, visit_occurrence_id=2)
+    diagnosis = create_diagnosis(time, visit_occurrence_id=visit_id, condition_type_concept_id=32821)
+    target.import_omop(visit_occurrence=[create_visit(), inner_stay], condition_occurrence=[diagnosis])
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+def test_a_diagnosis_of_a_ward_waits_until_a_later_export_ends_the_stay(target):
+    period = ADMISSION - HOUR, ADMISSION + 10 * HOUR
+    ward = create_encounter("ward", *period, partOf=create_reference("Encounter/stay"))
+    condition = create_condition(encounter=create_reference("Encounter/ward"))
+    target.import_fhir(create_encounter(end=None, status="in-progress"), ward, condition)
+    assert [time.year for time in target.list_known_times(SEPSIS_CODE)] == [9999]
+    target.import_fhir(create_encounter())
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+def test_an_encounter_that_lists_a_stored_diagnosis_moves_it_until_it_is_undone(target):
+    condition = create_condition(onsetDateTime=format_instant(ADMISSION - DAY))
+    target.import_fhir(create_encounter(), condition)
+    target.import_fhir(create_encounter(diagnosis=[{"condition": create_reference("Condition/diagnosis")}]))
+    target.import_fhir(condition)
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+    for _ in range(2):
+        run_command("data", "undo", target.directory)
+    assert target.list_known_times(SEPSIS_CODE) == [ADMISSION - DAY]
+
+
+def test_a_comorbidity_that_was_recorded_before_a_stay_keeps_its_time(target):
+    stay = create_encounter(diagnosis=[{"condition": create_reference("Condition/diagnosis")}])
+    target.import_fhir(stay, create_condition(recordedDate=format_instant(ADMISSION - 9 * DAY)))
+    assert target.list_known_times(SEPSIS_CODE) == [ADMISSION - 9 * DAY]
+
+
+def test_a_member_of_nested_panels_is_known_when_the_outer_one_is_issued(target):
+    members = {name: [create_reference(f"Observation/{name}")] for name in ("outer", "inner", "organism")}
+    target.import_fhir(
+        create_observation("outer", "600-7", hasMember=members["inner"], issued=format_instant(DISCHARGE)),
+        create_observation("inner", "29576-6", hasMember=members["organism"] + members["outer"]),
+        create_observation("organism", "634-6", valueString="Escherichia coli"),
+    )
+    assert target.list_known_times("LOINC//634-6") == [DISCHARGE]

@@ -3,15 +3,15 @@
 A stored record keeps its rule and its exported time, so its time follows each change of its encounter.
 """
 
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import polars as pl
 
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.rules.calendar import is_midnight
-from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, FATAL_DISCHARGE, HOSPITAL
-from mtfed.data.sources.standard.table import AFTER_START, AT_END, REPORT_CODE
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, NO_TIME, RECORD_ID
+from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, FATAL_DISCHARGE, HOSPITAL, INTENSIVE_CARE, WARD
+from mtfed.data.sources.standard.table import AFTER_START, AT_END
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, LINKED_IDS, NO_TIME, RECORD_ID
 from mtfed.data.store.versions import KNOWN_END_TIME
 
 OPEN_TIME = datetime(9999, 1, 1)
@@ -19,10 +19,11 @@ OPEN_TIME = datetime(9999, 1, 1)
 START_CODES, _END_CODES = (list(codes) for codes in zip(*ENCOUNTER_CODES.values(), strict=True))
 
 _TIME_COLUMNS = ("time", "local_time", "time_kind", "utc_offset_seconds")
-_KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 _KEY = ["subject_id", ENCOUNTER_ID]
 _CODE, _TIME, _RULE, _ID = map(pl.col, ("code", "time", ENCOUNTER_RULE, ENCOUNTER_ID))
 _IS_BOUNDARY = _CODE.is_in(START_CODES + _END_CODES)
+_WARD_CODES = [ENCOUNTER_CODES[kind][0] for kind in (INTENSIVE_CARE, WARD)]
+_END_COLUMNS = [f"end_{name}" for name in _TIME_COLUMNS]
 _IS_MOVED = pl.col("original_time_kind").is_not_null()
 
 EXPORTED_ID = _ID.str.split("/").list.first()
@@ -44,19 +45,13 @@ def select_record_id() -> pl.Expr:
 
 
 def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:
-    """Apply the times of the reports, and clear each `ENCOUNTER_ID` that no encounter or rule needs."""
+    """Clear each `ENCOUNTER_ID` that no encounter or rule needs, and all `LINKED_IDS` but an encounter's."""
     # No record refers to a row of `visit_detail`, but two of one start need their identifiers.
     own_id = pl.coalesce(_ID, pl.col(RECORD_ID).str.replace("/", ":"))
-    rows = rows.with_columns(pl.when(IS_ENCOUNTER_EVENT).then(own_id).when(_RULE.is_not_null()).then(_ID))
-    if not (reports := rows.filter(code=REPORT_CODE)).height:
-        return rows
-    key = ["subject_id", "result_id"]
-    times = reports.sort(KNOWN_END_TIME).unique(key, keep="first").select(*key, *_KNOWN_COLUMNS)
-    rows = rows.remove(code=REPORT_CODE).join(times, key, "left", maintain_order="left")
-    has_time = pl.col("known_time").is_not_null()
     return rows.with_columns(
-        pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _KNOWN_COLUMNS
-    ).drop("^.*_right$")
+        pl.when(IS_ENCOUNTER_EVENT).then(own_id).when(_RULE.is_not_null()).then(_ID),
+        pl.when(_CODE.is_in(START_CODES)).then(LINKED_IDS),
+    )
 
 
 def complete_earlier_rows(stored: pl.DataFrame) -> pl.DataFrame:
@@ -130,18 +125,67 @@ def _translate_visit_ids(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.Dat
 
 
 def _list_encounters(boundaries: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
-    """Return each encounter's `start_time` and `is_stay`, and the columns of its end event as `end_*`."""
+    """Return each encounter's start, kind and `LINKED_IDS`, and when it is billed as `_END_COLUMNS`."""
     events = pl.concat(
-        table.filter(_IS_BOUNDARY).drop_nulls(ENCOUNTER_ID).select(*_KEY, "code", *_TIME_COLUMNS)
+        table.filter(_IS_BOUNDARY).drop_nulls(ENCOUNTER_ID).select(*_KEY, "code", LINKED_IDS, *_TIME_COLUMNS)
         for table in (boundaries, rows)
     )
     starts = (
         events.filter(_CODE.is_in(START_CODES))
         .group_by(_KEY)
-        .agg(start_time=_TIME.last(), is_stay=_CODE.eq(ENCOUNTER_CODES[HOSPITAL][0]).any())
+        .agg(
+            pl.last(LINKED_IDS),
+            start_time=_TIME.last(),
+            has_time_of_day=HAS_TIME_OF_DAY.last(),
+            is_stay=_CODE.eq(ENCOUNTER_CODES[HOSPITAL][0]).any(),
+            is_ward=_CODE.is_in(_WARD_CODES).any(),
+        )
     )
     ends = events.filter(_CODE.is_in(_END_CODES)).unique(_KEY, keep="last")
-    return starts.join(ends.select(*_KEY, pl.col(_TIME_COLUMNS).name.prefix("end_")), _KEY, "left")
+    ends = ends.select(*_KEY, pl.col(_TIME_COLUMNS).name.prefix("end_"))
+    return _extend_nested_encounters(starts.join(ends, _KEY, "left"))
+
+
+def _extend_nested_encounters(encounters: pl.DataFrame) -> pl.DataFrame:
+    """An encounter within a stay is billed with that stay. A ward may begin shortly before it."""
+    end_time = pl.col("end_time")
+    stays = encounters.filter("is_stay").drop_nulls("start_time").sort("start_time", "end_time")
+    # Of two visits with one start date, either may be the first.
+    margin = pl.when("has_time_of_day").then(timedelta()).otherwise(timedelta(microseconds=1))
+    rows = encounters.with_columns(
+        inner_time=pl.when("is_ward").then(end_time).otherwise(pl.col("start_time") - margin)
+    ).sort("inner_time")
+    last_ending = stays.filter(end_time == end_time.cum_max().over("subject_id"))
+    for table in (
+        last_ending.select("subject_id", pl.col(_END_COLUMNS).name.suffix("_outer"), inner_time="start_time"),
+        stays.select("subject_id", inner_time="start_time", is_outer_open=end_time.is_null()),
+    ):
+        rows = rows.join_asof(table, on="inner_time", by="subject_id", check_sortedness=False)
+    is_waiting, is_nested = pl.col("is_ward") & "is_outer_open", pl.col("end_time_outer") > end_time
+    return rows.with_columns(
+        pl.when(is_waiting).then(None).when(is_nested).then(f"{name}_outer").otherwise(name).alias(name)
+        for name in _END_COLUMNS
+    ).select(encounters.columns)
+
+
+def _link_encounters(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
+    """Clear the references that say nothing about a row's stay, and add those from an encounter to a row."""
+    known = encounters.select(*_KEY, is_stored=True)
+    is_absent = pl.col("is_stored").is_null() & ((_ID == "0") | ((_RULE == AFTER_START) & HAS_TIME_OF_DAY))
+    rows = rows.join(known, _KEY, "left").with_columns(pl.when(~is_absent).then(_ID)).drop("is_stored")
+    links = encounters.drop_nulls(LINKED_IDS).select(
+        *_KEY, "start_time", "end_time", result_id=pl.col(LINKED_IDS).str.split(" ")
+    )
+    # A chronic condition is known from the first encounter that lists it, unless it was recorded before.
+    listed = (
+        rows.filter(_ID.is_null())
+        .select("index", "subject_id", "result_id", "recorded_time")
+        .join(links.explode("result_id"), ["subject_id", "result_id"])
+        .sort("end_time", ENCOUNTER_ID, nulls_last=True)
+        .unique("index", keep="first")
+        .remove(pl.col("recorded_time") < pl.col("start_time"))
+    )
+    return rows.update(listed.select("index", ENCOUNTER_ID), on="index")
 
 
 def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
@@ -168,10 +212,11 @@ def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
 def _delay_rows(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
     """Move those of the exported `rows` that wait for their encounter's end."""
     rows = rows.with_row_index()
-    linked = _assign_stays(
-        rows.drop_nulls(ENCOUNTER_RULE).select("index", *_KEY, _RULE, *_TIME_COLUMNS), encounters
+    billed = rows.drop_nulls(ENCOUNTER_RULE).select(
+        "index", *_KEY, "result_id", _RULE, *_TIME_COLUMNS, recorded_time=KNOWN_END_TIME
     )
-    is_charted = HAS_TIME_OF_DAY & (pl.col("start_time") < _TIME).fill_null(True)
+    linked = _assign_stays(_link_encounters(billed, encounters), encounters)
+    is_charted = HAS_TIME_OF_DAY & (pl.col("start_time") < _TIME).fill_null(False)
     waiting = linked.join(encounters, _KEY, "left").remove((_RULE == AFTER_START) & is_charted)
     ends = waiting.select(
         "index",

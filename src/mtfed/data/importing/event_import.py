@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import polars as pl
 from msgspec.structs import replace
 
-from mtfed.data.importing import encounters, row_identifiers, source_records, visit_keys
+from mtfed.data.importing import encounters, result_times, row_identifiers, source_records, visit_keys
 from mtfed.data.importing.births import correct_births
 from mtfed.data.importing.event_keys import EventDescriber
 from mtfed.data.importing.event_merge import EventMerger
@@ -105,6 +105,8 @@ class EventImporter:
         rows = add_missing_columns(rows, SOURCE_FACTS)
         if self._batch.source_format == "table":
             return self._resolve_reentered_rows(rows)
+        is_omop = self._batch.source_format == "omop"
+        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(rows)
         rows = encounters.prepare_rows(rows).remove(pl.col("result_id").is_in(self._deleted_ids))
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
         return row_identifiers.assess_identifiers(stored, rows)

@@ -12,7 +12,7 @@ from mtfed.data.importing.row_identifiers import select_renamed_rows
 from mtfed.data.rules.records import StatedRules
 from mtfed.data.sources.standard.codes import FEMALE, MALE
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, EVENT_FACTS, RECORD_VERSION
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, EVENT_FACTS, LINKED_IDS, RECORD_VERSION
 from mtfed.data.store.statuses import RETRACTED_STATUS, list_excluded_statuses
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
@@ -152,7 +152,7 @@ def _split_outdated_versions(old: pl.DataFrame, rows: pl.DataFrame) -> tuple[pl.
 
 def _select_changed_rows(old: pl.DataFrame, new: pl.DataFrame, stated: StatedRules) -> pl.Series:
     """Select the stored rows that differ from their new version in what a table's row could only omit."""
-    names = ("status", "known_time", ENCOUNTER_ID, ENCOUNTER_RULE, "time")
+    names = ("status", "known_time", ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, "time")
     new = (
         new.sort(KNOWN_END_TIME)
         .unique([*_KEY, "code"], keep="last")
@@ -173,7 +173,7 @@ def _select_changed_rows(old: pl.DataFrame, new: pl.DataFrame, stated: StatedRul
         (_HAS_VALUE & pl.col("lacks_value"))
         | (pl.col("is_excluded") & pl.col("status_new").is_null())
         | (pl.col("known_end_time") < KNOWN_END_TIME)
-        | (IS_ENCOUNTER_EVENT & is_changed("known_time"))
+        | (IS_ENCOUNTER_EVENT & (is_changed("known_time") | is_changed(LINKED_IDS)))
         | (is_billed & (is_changed(ENCOUNTER_ID) | is_changed(ENCOUNTER_RULE) | is_changed("time")))
     )["stored_index"]
 

@@ -59,7 +59,7 @@ def _list_visits(events: pl.DataFrame) -> pl.DataFrame:
         is_renumbered=pl.col(HAS_STABLE_ID).eq(False).any(),
         is_complete=pl.any(IS_TABLE_COMPLETE),
     )
-    visits = visits.with_columns(pl.any("is_renumbered").over(_KEY), visit_count=pl.len().over(_KEY))
+    visits = visits.with_columns(pl.col("is_renumbered").any().over(_KEY), visit_count=pl.len().over(_KEY))
     return visits.sort("end_time", "number")
 
 

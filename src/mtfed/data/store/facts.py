@@ -45,7 +45,7 @@ EVENT_FACTS = pl.Schema(
 )
 """A stored event also has `time`, from `select_event_time`, and `batch`, the number of its batch."""
 
-ENCOUNTER_ID, ENCOUNTER_RULE = "encounter_id", "encounter_rule"
+ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS = "encounter_id", "encounter_rule", "linked_ids"
 RECORD_ID, RECORD_VERSION = "record_id", "record_version"
 HAS_STABLE_ID, IS_TABLE_COMPLETE = "has_stable_id", "is_table_complete"
 SOURCE_FACTS = pl.Schema(
@@ -54,6 +54,7 @@ SOURCE_FACTS = pl.Schema(
         "has_retraction_column": pl.Boolean(),  # A null `status` states that the row is not retracted.
         ENCOUNTER_ID: pl.String(),
         ENCOUNTER_RULE: pl.String(),
+        LINKED_IDS: pl.String(),  # The `result_id`s of a FHIR Encounter's diagnoses, separated by spaces.
         # The exported time of a row that has moved to its encounter's end.
         "original_time": TIME_TYPE,
         "original_local_time": TIME_TYPE,

@@ -21,7 +21,7 @@ from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.meds_writer import write_table
 from mtfed.data.store import batches
 from mtfed.data.store.deleted_ids import DeletedIds
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, TIME_TYPE
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, TIME_TYPE
 from mtfed.data.store.scratch import drop_empty_columns
 from mtfed.data.store.shards import Shard, read_shard
 from mtfed.data.store.updates import Update
@@ -41,7 +41,17 @@ _ROW_KEY = [
 _CONTENT = pl.struct(
     pl.col("code", "text_value").str.strip_chars().replace("", None),
     pl.col("numeric_value").fill_nan(None),
-    *("time", "known_time", "unit", "status", "modifier", "result_id", ENCOUNTER_ID, ENCOUNTER_RULE),
+    *(
+        "time",
+        "known_time",
+        "unit",
+        "status",
+        "modifier",
+        "result_id",
+        ENCOUNTER_ID,
+        ENCOUNTER_RULE,
+        LINKED_IDS,
+    ),
 ).hash()
 _BATCH = pl.col("batch").fill_null(batches.MIGRATED_BATCH_NUMBER)
 _LABEL_SCHEMA = pl.Schema(

@@ -115,6 +115,18 @@ def _format_result(result: resources.Result) -> tuple[str, str, str, str]:
     return "", "", result.value_string.strip() or get_text(result.value_codeable_concept), ""
 
 
+def format_linked_ids(resource: object) -> str | None:
+    """Return the `LINKED_IDS` of a panel's members or an encounter's diagnoses. A search links nothing."""
+    if isinstance(resource, resources.Observation):
+        name, references = "Observation", resource.has_member
+    elif isinstance(resource, resources.Encounter):
+        name, references = "Condition", [item.condition for item in resource.diagnosis if item.condition]
+    else:
+        return None
+    targets = (get_target_id(item, name) for item in references if "?" not in item.reference)
+    return " ".join(sorted({f"{name}/{target}" for target in targets if target})) or None
+
+
 def iterate_report_events(report: resources.DiagnosticReport) -> Iterator[Event]:
     for reference in report.result if report.issued else ():
         if result_id := get_target_id(reference, "Observation"):
@@ -135,8 +147,9 @@ def iterate_condition_events(condition: resources.Condition) -> Iterator[Event]:
 
 def iterate_procedure_events(procedure: resources.Procedure) -> Iterator[Event]:
     time = procedure.performed_date_time or _get_start(procedure.performed_period)
-    for code in list_codes(procedure.code):
-        is_billed = "icd" in code.partition("//")[0].lower() or not time
+    event_codes = list_codes(procedure.code)
+    is_billed = not time or any("icd" in code.partition("//")[0].lower() for code in event_codes)
+    for code in event_codes:
         yield Event(code, time, "", get_status(procedure.status), AT_END if is_billed else None)
 
 

@@ -19,11 +19,16 @@ from mtfed.data.sources.standard.encounters import ENCOUNTER_SCHEMA, list_encoun
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER, StandardTable
 from mtfed.data.sources.time_columns import TimeParser
 from mtfed.data.store.batch_writer import BatchWriter
-from mtfed.data.store.facts import ENCOUNTER_ID, RECORD_VERSION
+from mtfed.data.store.facts import ENCOUNTER_ID, LINKED_IDS, RECORD_VERSION
 from mtfed.protocol.errors import DataError
 
 _FRAME_ROW_COUNT = 100_000
-_VERSION_SCHEMA = {RECORD_NUMBER: pl.Int64, "last_updated": pl.String, "version_id": pl.String}
+_VERSION_SCHEMA = {
+    LINKED_IDS: pl.String,
+    RECORD_NUMBER: pl.Int64,
+    "last_updated": pl.String,
+    "version_id": pl.String,
+}
 _EVENT_SCHEMA = pl.Schema(
     {
         **_VERSION_SCHEMA,
@@ -99,13 +104,14 @@ class _FileReader:
         name, line = header.resource_type, self._file.line_number
         key = f"{name}/{header.id}" if header.id else ""
         meta = header.meta
-        origin = (number, meta.last_updated, str(meta.version_id), line) if meta else (number, "", "", line)
+        version = (number, meta.last_updated, str(meta.version_id), line) if meta else (number, "", "", line)
         if name == "Bundle":
             for request in (entry.request for entry in decode_resource(content, resources.Bundle).entry):
                 if request and request.method == "DELETE":
                     self._retracted_lines["/".join(request.url.split("/")[-2:])] = line
         elif name == "Encounter":
             encounter = decode_resource(content, resources.Encounter)
+            origin = (events.format_linked_ids(encounter), *version)
             subject = get_target_id(encounter.subject, "Patient")
             if subject and encounter.period and encounter.period.start:
                 self._encounters.append(
@@ -118,6 +124,7 @@ class _FileReader:
         elif name in self._readers:
             resource_type, iterate_events = self._readers[name]
             resource = decode_resource(content, resource_type)
+            origin = (events.format_linked_ids(resource), *version)
             reference = resource.subject or getattr(resource, "patient", None)
             subject = header.id if name == "Patient" else get_target_id(reference, "Patient")
             count = len(self._events)

@@ -69,12 +69,17 @@ class Hospitalization(Element):
     discharge_disposition: Concept | None = None
 
 
+class Diagnosis(Element):
+    condition: Reference | None = None
+
+
 class Encounter(Resource):
     encounter_class: Coding = msgspec.field(name="class", default_factory=Coding)
     type: list[Concept] = []
     service_type: Concept | None = None
     period: Period | None = None
     part_of: Reference | None = None
+    diagnosis: list[Diagnosis] = []
     hospitalization: Hospitalization | None = None
 
 
@@ -101,6 +106,7 @@ class Observation(Result):
     effective_period: Period | None = None
     issued: str = ""
     component: list[Result] = []
+    has_member: list[Reference] = []
 
 
 class DiagnosticReport(Resource):

@@ -18,8 +18,24 @@ _BILLING_TYPES = [
 _CHARTED_TYPES = [32819, 32822, 32833, 32840, 32856, 38000245]
 """Admission notes, chief complaints, orders, problem lists and laboratory results."""
 _ADMISSION_DIAGNOSIS = "32890"
-_FINAL_DIAGNOSES = ["32896", "32902", "32903", "32908", "32909"]
-"""Discharge, primary and secondary diagnoses."""
+_FINAL_DIAGNOSES = [
+    "32896",
+    "32902",
+    "32903",
+    "32908",
+    "32909",
+    "4230359",
+    "32891",
+    "32894",
+    "32895",
+    "32897",
+    "32911",
+]
+"""Discharge, primary, secondary and final diagnoses, and causes of death."""
+_EARLY_DIAGNOSES = list(
+    map(str, (0, 32892, *range(32898, 32902), 32904, 32905, 32907, 32910, 4033240, 4203942))
+)
+"""No status, and admitting, referral, preliminary and surgical diagnoses. Any other may be a final one."""
 _COMPARATORS = {"4171756": "<", "4171754": "<=", "4172704": ">", "4171755": ">="}
 _BILLING_CODE = r"^(?:ICD|CPT4//|HCPCS//)"
 _RESULT_COLUMNS = (
@@ -81,7 +97,7 @@ class RecordTable:
             .then(pl.lit(AT_END))
             .when(record_type.is_in(_CHARTED_TYPES) | (status == _ADMISSION_DIAGNOSIS))
             .then(None)
-            .when(source_code.str.starts_with("ICD"))
+            .when(source_code.str.starts_with("ICD") | ~status.is_in(_EARLY_DIAGNOSES))
             .then(pl.lit(AT_END))
             .when(self.is_coded & (pl.col("value_as_number").is_null() if self.has_results else pl.lit(True)))
             .then(pl.lit(AFTER_START))

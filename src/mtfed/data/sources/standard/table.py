@@ -7,7 +7,7 @@ import polars as pl
 
 from mtfed.data.sources.roles import ColumnRoles
 from mtfed.data.sources.tables import SourceTable
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID, RECORD_VERSION
+from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, RECORD_ID, RECORD_VERSION
 
 EVENT_COLUMNS = (
     *("subject_id", "code", "time", "known_time", "end_time"),
@@ -16,8 +16,8 @@ EVENT_COLUMNS = (
 """The roles of the text cells of a frame. It may lack any but the first three."""
 RECORD_NUMBER = "record_number"
 """It counts the resources of a file, of which several may be in one line."""
-RECORD_COLUMNS = (ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID, RECORD_VERSION, RECORD_NUMBER)
-"""Further columns, which `mtfed.data.importing` reads."""
+RECORD_COLUMNS = (ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, RECORD_ID, RECORD_VERSION, RECORD_NUMBER)
+"""Further columns, which `mtfed.data.importing` reads. The `LINKED_IDS` of a panel are its members."""
 AT_END, AFTER_START = "at_end", "after_start"
 """A row with the first rule is known when its encounter ends. So is one with the second, unless it has a
 time of day after the encounter's start: coded records get the start, or only a date, as their time."""
