@@ -205,6 +205,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
 - [Corrected data started no cycle (partly open)](corrected-data-started-no-cycle.md)
 - [A corrected OMOP or FHIR record kept its old events](corrected-records.md)
+- [OMOP appends lost stays and kept corrected rows](identifiers-judged-by-table.md)
+- [A complete nightly export stopped at a corrected daily result](daily-result-stopped-an-append.md)
+- [Billed diagnoses and late results of OMOP and FHIR were known too early](billed-records-known-too-early.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [A correction deleted the result in another unit](correction-deleted-another-unit.md)

@@ -14,7 +14,7 @@ during the merge. Where both differ and the start is a date, `--changed-results`
 Storing the identifier in the key was rejected: renumbered exports would duplicate each visit, and directories of 0.5.0 lack it.
 
 **Still open, as in 0.5.0.** ICU stays have no `encounter_id`, so two of one date still share a key. A second visit with the same start and
-end in an export of only changes equals the first one numbered anew. Both are expected failures.
+end in an export of only changes equals the first one numbered anew. Both were [fixed later](identifiers-judged-by-table.md).
 
 **Cost.** An ETL that renumbers visits and has only dates gets one question when it first corrects a discharge. No format changed.
 
