@@ -42,10 +42,11 @@ def summarize_payload(payload: Event) -> Event:
             "segments": sorted(payload["shares"]),
             "tasks_below_minimum": payload["tasks_below_minimum"],
         }
+    parts = [*payload.get("segment_starts", {}).items(), *payload["segments"].items()]
     return summary | {
         "base_model_hash": payload["base_model_hash"],
         "tasks": sorted(filter(None, payload["segments"])),
-        "unmasked_segments": [name for name, data in payload["segments"].items() if not is_uniform(data)],
+        "unmasked_segments": [name for name, data in parts if not is_uniform(data)],
         "envelope_count": len(payload.get("envelopes", ())),
     }
 
@@ -109,7 +110,7 @@ class TrafficRecorder:
             self._known_versions.add(known["version"])
             self._log.append_event("known_version", instance_id=caller.get("instance_id"), **known)
         if path == "prefix":
-            self._prefix = message["data"]
+            self._prefix = self._prefix[: message["offset"]] + message["data"]
         elif "digest" in message and "data" in message:
             self._record_piece(message)
         fields = {name: message[name] for name in _LOGGED_REQUEST_FIELDS if name in message}

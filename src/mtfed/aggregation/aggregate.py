@@ -120,7 +120,9 @@ def aggregate_round(
         specification=parent_manifest.specification
         if model.challenger or not parent_manifest.specification
         else replace(parent_manifest.specification, served_version=UNSET),
-        model_hash=parent_manifest.model_hash if model is parent else hash_model(model),
+        model_hash=parent_manifest.model_hash
+        if model is parent
+        else hash_model(model, thread_count=thread_count),
         step_hash=hash_bytes(step.data),
         optimizer_state_hash=None if step.optimizer_state is None else hash_bytes(step.optimizer_state),
         is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,

@@ -25,6 +25,8 @@ _MIGRATED_PREAMBLE = b"MTFM\x03"
 """The specification follows it, and the training state is optional."""
 _PATHS_PREAMBLE = b"MTFM\x04"
 """The linear paths follow it, and then the snapshot of the model without them."""
+_PARALLEL_HASH_SIZE = 8 * 1024**2
+"""A smaller encoder is hashed in less time than a pool of threads needs to start."""
 
 
 @dataclass(frozen=True)
@@ -200,9 +202,9 @@ def measure_snapshot_size(model: Model) -> int:
     return sum(memoryview(part).nbytes for part in iterate_snapshot_parts(model))
 
 
-def hash_model(model: Model) -> Digest:
+def hash_model(model: Model, *, thread_count: int = 1) -> Digest:
     """Return `hash_bytes(serialize_model(model))`."""
-    hasher = blake3.blake3()
+    hasher = blake3.blake3(max_threads=thread_count if model.encoder.nbytes >= _PARALLEL_HASH_SIZE else 1)
     for part in iterate_snapshot_parts(model):
         hasher.update(part)
     return hasher.hexdigest()

@@ -31,7 +31,7 @@ CENTER_ROW, DIRECTION_ROW = FOLD_ROWS.stop, FOLD_ROWS.stop + 1
 RESIDUAL_ROW, RESIDUAL_DIRECTION_ROW = DIRECTION_ROW + 1, DIRECTION_ROW + 2
 """See `mtfed.learning.residual_path`."""
 NORM_ROUND, CENTER_ROUND, DIRECTION_ROUND = range(3)
-GRADIENT_FIELD = "path_gradient"
+CENTER_FIELD, GRADIENT_FIELD, RESIDUAL_FIELD = "path_center", "path_gradient", "residual_gradient"
 CENTER_BOUND = 1.3
 """Of a subject's inputs in the `CENTER_ROUND`, relative to their RMS norm."""
 
@@ -70,14 +70,23 @@ def list_path_fields(state: PathState, code_count: int) -> dict[str, int]:
     if state.round_count == NORM_ROUND:
         return {"path_moment": 1}
     if state.round_count == CENTER_ROUND:
-        return {"path_center": input_size}
+        return {CENTER_FIELD: input_size}
     fields = {"path_moment": 1, GRADIENT_FIELD: FOLD_COUNT * (input_size + 1)}
-    residual_fields = {"residual_gradient": input_size, "residual_moment": 1}
+    residual_fields = {RESIDUAL_FIELD: input_size, "residual_moment": 1}
     return fields | residual_fields if state.residual_annealing else fields
 
 
 def get_gradient_bound(state: PathState) -> float:
     return state.error_limit * math.hypot(1, BIAS_INPUT) * math.sqrt(FOLD_COUNT - 1)
+
+
+def get_vector_bounds(state: PathState) -> dict[str, float]:
+    """Return the largest norm of one subject's term, for each field that has a value for each input."""
+    return {
+        CENTER_FIELD: CENTER_BOUND,
+        GRADIENT_FIELD: get_gradient_bound(state),
+        RESIDUAL_FIELD: state.residual_bound,
+    }
 
 
 def get_row_gain(head: TaskState) -> float:
@@ -110,7 +119,7 @@ def advance_path(
         mean = min(max(float(sums["path_moment"][0]) / subject_count, noise_scale, 1e-3), 0.9)
         state = replace(state, input_norm=state.input_norm * math.sqrt(mean / (1 - mean)))
     elif state.round_count == CENTER_ROUND:
-        center = _shrink_center(sums["path_center"] / subject_count, CENTER_BOUND * noise_scale)
+        center = _shrink_center(sums[CENTER_FIELD] / subject_count, CENTER_BOUND * noise_scale)
         rows[CENTER_ROW, WEIGHT_INDEXES] = state.input_norm * center
         rows[RESIDUAL_DIRECTION_ROW, WEIGHT_INDEXES] = normalize_vector(center)
         rows[FOLD_ROWS, BIAS_INDEX] = head.output_mean

@@ -5,6 +5,7 @@ from typing import Annotated, Final, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import (
+    Buffer,
     Count,
     Digest,
     Fraction,
@@ -26,6 +27,9 @@ from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 11
 """An unfinished round whose plan has an earlier version is refused."""
+
+PathRanges = dict[Name, dict[Name, Positive]]
+"""By task and by vector field of its linear path, a bound on each value of the round's sum."""
 
 
 class Quorums(Struct, frozen=True, kw_only=True):
@@ -85,8 +89,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
     """The step's bits per coefficient."""
-    path_ranges: dict[Name, Positive] = {}
-    """For each task whose linear path has a gradient in this round, a bound on each value of its sum."""
+    path_ranges: PathRanges = {}
     target_seconds: Positive | None = None
     """See `Assignment`."""
     batch_size_limit: PositiveCount | None = None
@@ -147,7 +150,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     label_counts: dict[Name, PositiveCount]
     """The site's registered counts of those tasks, which set its `aggregation.limits`."""
     directive: TrainingDirective
-    path_ranges: dict[Name, Positive] = {}
+    path_ranges: PathRanges = {}
     clip_factor: Positive = 3.0
     trains_only_inputs: bool = False
     target_seconds: Positive | None = None
@@ -160,12 +163,14 @@ class Assignment(Struct, frozen=True, kw_only=True):
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[6] = 6
+    format_version: Literal[6, 7] = 7
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest
     step_scales: tuple[Annotated[float, Meta(gt=0, le=1e6)], ...]
     """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
+    segment_starts: dict[Name, memoryview] | UnsetType = UNSET
+    """The first bytes of tasks' segments, which `segments` then lacks. They can leave before the training."""
     segments: dict[SegmentName, memoryview]
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
     bound_exponents: dict[SegmentName, BoundExponent] = {}
@@ -182,6 +187,11 @@ class Update(Struct, frozen=True, kw_only=True):
     @property
     def tasks(self) -> tuple[str, ...]:
         return tuple(sorted(filter(None, self.segments)))
+
+    def get_segment(self, name: str) -> Buffer:
+        """Return all bytes of the segment `name`, or none if the update lacks it."""
+        data, starts = self.segments.get(name, b""), self.segment_starts or {}
+        return b"".join([starts[name], data]) if name in starts else data
 
 
 class UpdateSummary(Struct, frozen=True, kw_only=True):

@@ -361,6 +361,8 @@ class PrefixRequest(Struct, frozen=True, kw_only=True):
     """The first bytes of a masked update that is not complete. Its first piece may then start after them."""
 
     round_number: PositiveCount
+    offset: Count = 0
+    """The replica keeps this many bytes of the site's earlier prefix, and appends `data` to them."""
     data: Annotated[bytes, Meta(max_length=MAXIMUM_PIECE_SIZE)]
 
 

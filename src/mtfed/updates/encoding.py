@@ -115,8 +115,12 @@ def encode_update(
     generator: np.random.Generator,
     classes: ClassCounts = _NO_CLASS_MINIMUM,
     mask_seeds: Sequence[bytes] = (),
+    starts_with_paths: bool = False,
 ) -> bytes:
-    """Encode the result of local training. `generator` draws the rounding."""
+    """Encode the result of local training. `generator` draws the rounding.
+
+    With `starts_with_paths`, each task's `SegmentSpec.early_length` residues precede the encoder's segment.
+    """
     segments = encode_segments(layout, assignment, result, generator)
     specs = UpdateCodec.from_assignment(layout, assignment).list_segments(result.tasks)
     return pack_update(
@@ -124,6 +128,7 @@ def encode_update(
         segments,
         sizes=measure_residues(layout, assignment, result),
         packed_lengths={spec.name: spec.packed_length for spec in specs},
+        start_sizes={spec.name: spec.early_size for spec in specs if starts_with_paths and spec.early_size},
         encoder_part=_find_encoder_part(layout, assignment.code, result.coefficients),
         step_scales=result.step_scales,
         site_id=site_id,
@@ -153,6 +158,7 @@ def pack_update(
     *,
     sizes: Mapping[str, float],
     packed_lengths: Mapping[str, int] = {},
+    start_sizes: Mapping[str, int] = {},
     encoder_part: EncoderPart,
     step_scales: tuple[float, ...],
     site_id: str,
@@ -181,13 +187,15 @@ def pack_update(
         )
         segments = {name: residues + masks[name] for name, residues in segments.items()}
         mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
+    packed = {name: pack_segment(assignment, name, residues) for name, residues in segments.items()}
     return encode(
         Update(
             site_id=site_id,
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
             step_scales=step_scales,
-            segments={name: pack_segment(assignment, name, residues) for name, residues in segments.items()},
+            segment_starts={name: packed[name][:size] for name, size in start_sizes.items()} or UNSET,
+            segments={name: data[start_sizes.get(name, 0) :] for name, data in packed.items()},
             bound_exponents={} if assignment.masking else exponents,
             envelopes=envelopes,
             range_proofs=proofs,
@@ -200,7 +208,7 @@ def pack_update(
 def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
     """Return read-only views of the update's residues, or raise `FormatError`."""
     specs = UpdateCodec.from_plan(layout, plan).list_segments(update.tasks)
-    return {spec.name: spec.parse_residues(update.segments.get(spec.name, b"")) for spec in specs}
+    return {spec.name: spec.parse_residues(update.get_segment(spec.name)) for spec in specs}
 
 
 def get_update_size(codec: UpdateCodec, tasks: Iterable[str]) -> int:
@@ -227,6 +235,8 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
             raise FormatError(f"site_id is {update.site_id}, expected {site_id}")
         if not update.tasks or not set(update.tasks) <= member.label_counts.keys():
             raise FormatError(f"the tasks must be a non-empty subset of {sorted(member.label_counts)}")
+        if not set(update.segment_starts or ()) <= set(update.tasks):
+            raise FormatError("segment_starts has a task that segments lacks")
         if len(update.step_scales) != (expected_count := len(layout.tensors) if plan.code else 0):
             raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
         if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):

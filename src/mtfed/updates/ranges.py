@@ -15,10 +15,10 @@ from mtfed.codec.geometry import BLOCK_SIZE
 from mtfed.codec.kernels import sum_squares
 from mtfed.codec.residues import Residues
 from mtfed.learning.directive import Directive
-from mtfed.learning.linear_path import GRADIENT_FIELD, get_gradient_bound
+from mtfed.learning.linear_path import get_vector_bounds
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.outputs import get_task_name
-from mtfed.protocol.rounds import RoundPlan, UplinkCode
+from mtfed.protocol.rounds import PathRanges, RoundPlan, UplinkCode
 from mtfed.updates.assignments import create_assignment
 from mtfed.updates.limits import MAXIMUM_DELTA_RMS, NOISE_SUBJECT_COUNT, RANGE_FACTOR, compute_delta_limit
 
@@ -48,17 +48,16 @@ def bound_range(plan: RoundPlan) -> RoundPlan:
     return replace(plan, code=replace(code, expected_rms=(rms,) * len(code.expected_rms)))
 
 
-def compute_path_ranges(
-    directive: Directive, label_counts: Mapping[str, Mapping[str, int]]
-) -> dict[str, float]:
-    """Return `RoundPlan.path_ranges`. The bound on a subject's whole gradient also bounds each value."""
-    ranges: dict[str, float] = {}
+def compute_path_ranges(directive: Directive, label_counts: Mapping[str, Mapping[str, int]]) -> PathRanges:
+    """Return `RoundPlan.path_ranges`. The bound on a subject's whole vector also bounds each value."""
+    ranges: PathRanges = {}
     for output, state in directive.path_states.items():
-        if GRADIENT_FIELD in directive.extra_fields.get(task := get_task_name(output), {}):
-            count = sum(
-                counts[task] + NOISE_SUBJECT_COUNT for counts in label_counts.values() if task in counts
-            )
-            ranges[task] = max(ranges.get(task, _MINIMUM_RMS), count * get_gradient_bound(state))
+        task = get_task_name(output)
+        count = sum(counts[task] + NOISE_SUBJECT_COUNT for counts in label_counts.values() if task in counts)
+        for field, bound in get_vector_bounds(state).items():
+            if field in directive.extra_fields.get(task, {}):
+                fields = ranges.setdefault(task, {})
+                fields[field] = max(fields.get(field, _MINIMUM_RMS), count * bound)
     return ranges
 
 

@@ -6,7 +6,7 @@ Each segment is encoded and decoded by itself, so one can be sent while the othe
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any, ClassVar
+from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,13 +34,13 @@ from mtfed.codec.residues import (
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.learning.directive import get_directive
-from mtfed.learning.linear_path import GRADIENT_FIELD
+from mtfed.learning.linear_path import RESIDUAL_FIELD
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.learning import ExtraFields, TaskSettings
 from mtfed.protocol.masking import ENCODER_SEGMENT
-from mtfed.protocol.rounds import Assignment, RoundPlan, UplinkCode
+from mtfed.protocol.rounds import Assignment, PathRanges, RoundPlan, UplinkCode
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import TaskStatistics, create_statistics, flatten_statistics
 from mtfed.updates.limits import RANGE_FACTOR
@@ -60,7 +60,9 @@ class SegmentSpec:
     """The residues, with the padding and the checksum. It is even, because a key holder's share consists of
     pairs of residues, and the checksum must cover all of them to show which share is wrong."""
     packed_length: int = 0
-    """The first residues, which have a linear path's gradient in lanes. They need no range proof."""
+    """The first residues, which have a linear path's vectors in lanes. They need no range proof."""
+    early_length: int = 0
+    """The first of those, which a site can compute without its encoder."""
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -69,6 +71,10 @@ class SegmentSpec:
     @property
     def size(self) -> int:
         return get_packed_size(self.length, self.bits)
+
+    @property
+    def early_size(self) -> int:
+        return self.early_length * self.dtype.itemsize
 
     @property
     def description(self) -> str:
@@ -80,6 +86,14 @@ class SegmentSpec:
                 f"the segment of {self.description} has {len(data)} bytes, expected {self.size}"
             )
         return unpack_residues(data, self.bits)
+
+
+class _Lanes(NamedTuple):
+    """The values of a task that are sent in lanes."""
+
+    indexes: NDArray[np.intp]
+    ranges: NDArray[np.float64]
+    early_count: int
 
 
 @dataclass(frozen=True)
@@ -98,7 +112,7 @@ class UpdateCodec:
     extra_fields: ExtraFields = field(default_factory=dict)
     tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
     """Any other task has one output."""
-    path_ranges: Mapping[str, float] = field(default_factory=dict)
+    path_ranges: PathRanges = field(default_factory=dict)
     _specs: dict[str, SegmentSpec] = field(default_factory=dict, init=False, repr=False, compare=False)
     _last_of_plan: ClassVar[tuple[RoundPlan, "UpdateCodec"] | None] = None
 
@@ -144,22 +158,30 @@ class UpdateCodec:
 
     def _create_spec(self, name: str) -> SegmentSpec:
         if name != ENCODER_SEGMENT:
-            is_packed = self._mark_packed_values(name)
-            packed_length = -(-int(is_packed.sum()) // LANE_COUNT)
-            length = packed_length + int((~is_packed).sum())
+            lanes, value_count = (
+                self._locate_lanes(name),
+                len(flatten_statistics(self.create_statistics(name))),
+            )
+            packed_length = -(-len(lanes.indexes) // LANE_COUNT)
+            length = packed_length + value_count - len(lanes.indexes)
             length += length % 2 + CHECKSUM_LENGTH
-            return SegmentSpec(name, 8 * FIXED_POINT_TYPE.itemsize, len(is_packed), length, packed_length)
+            bits, early_length = 8 * FIXED_POINT_TYPE.itemsize, lanes.early_count // LANE_COUNT
+            return SegmentSpec(name, bits, value_count, length, packed_length, early_length)
         if self.code is None:
             return SegmentSpec(name, 8, 0, CHECKSUM_LENGTH)
         count = reduce_layout(self.layout, self.code.subspace).parameter_count
         sent_count = -(-count // 2) if self.code.is_halved else count
         return SegmentSpec(name, self.code.bits, count, get_rotated_length(sent_count) + CHECKSUM_LENGTH)
 
-    def _mark_packed_values(self, task: str) -> NDArray[np.bool_]:
-        statistics = self.create_statistics(task)
-        if task in self.path_ranges and GRADIENT_FIELD in self.extra_fields.get(task, {}):
-            statistics[GRADIENT_FIELD] = 1
-        return np.asarray(flatten_statistics(statistics) != 0)
+    def _locate_lanes(self, task: str) -> _Lanes:
+        """The residual's values are last, because they need the head's outputs."""
+        ranges, residual_flags = self.create_statistics(task), self.create_statistics(task)
+        for name, value_range in self.path_ranges.get(task, {}).items():
+            ranges[name], residual_flags[name] = value_range, name == RESIDUAL_FIELD
+        values, is_residual = flatten_statistics(ranges), flatten_statistics(residual_flags) != 0
+        early_indexes = np.flatnonzero((values != 0) & ~is_residual)
+        indexes = np.concatenate([early_indexes, np.flatnonzero(is_residual)])
+        return _Lanes(indexes, values[indexes], len(early_indexes))
 
     def compute_ranges(self, step_scales: Iterable[float]) -> Vector:
         """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
@@ -179,9 +201,8 @@ class UpdateCodec:
         """
         _check_values(spec, values)
         if spec.name != ENCODER_SEGMENT:
-            return float(
-                np.ceil(FIXED_POINT_SCALE * np.abs(values[~self._mark_packed_values(spec.name)])).sum()
-            )
+            terms = np.delete(values, self._locate_lanes(spec.name).indexes)
+            return float(np.ceil(FIXED_POINT_SCALE * np.abs(terms)).sum())
         if self.code is None:
             return 0.0
         rotated = rotate_values(values[self._select_sent(spec)], sign_seed=self.code.subspace.seed)
@@ -192,9 +213,9 @@ class UpdateCodec:
         _check_values(spec, values)
         residues = np.zeros(0, spec.dtype)
         if spec.name != ENCODER_SEGMENT:
-            is_packed = self._mark_packed_values(spec.name)
-            lanes = encode_lanes(values[is_packed] / self.path_ranges.get(spec.name, 1), generator)
-            residues = np.concatenate([lanes, encode_fixed_point(values[~is_packed])])
+            indexes, ranges, _ = self._locate_lanes(spec.name)
+            lanes = encode_lanes(values[indexes] / ranges, generator)
+            residues = np.concatenate([lanes, encode_fixed_point(np.delete(values, indexes))])
             residues = np.pad(residues, (0, len(residues) % 2))
         elif self.code is not None:
             sent, seed = values[self._select_sent(spec)], self.code.subspace.seed
@@ -217,10 +238,11 @@ class UpdateCodec:
         return values * np.float32(math.sqrt(2)) if self.code.is_halved else values
 
     def _decode_terms(self, spec: SegmentSpec, total: Residues) -> Values:
-        terms, is_packed = np.empty(spec.value_count), self._mark_packed_values(spec.name)
+        terms, (indexes, ranges, _) = np.empty(spec.value_count), self._locate_lanes(spec.name)
         lanes, others = np.split(total, [spec.packed_length])
-        terms[is_packed] = self.path_ranges.get(spec.name, 1) * decode_lanes(lanes, int(is_packed.sum()))
-        terms[~is_packed] = decode_fixed_point(others[: int((~is_packed).sum())])
+        other_indexes = np.delete(np.arange(spec.value_count), indexes)
+        terms[indexes] = ranges * decode_lanes(lanes, len(indexes))
+        terms[other_indexes] = decode_fixed_point(others[: len(other_indexes)])
         return terms
 
     def _select_sent(self, spec: SegmentSpec) -> NDArray[np.intp] | slice:

@@ -97,11 +97,12 @@ class Ingest:
             raise RequestError(ErrorCode.LATE, f"round {request.round_number} accepts no update of this site")
         plan = await self._history.get_plan(self._view.round)
         definition = await self._history.get_definition(plan.base_version)
-        if len(request.data) >= (maximum_size := self._get_maximum_size(definition, plan, site_id)):
+        maximum_size = self._get_maximum_size(definition, plan, site_id)
+        if request.offset + len(request.data) >= maximum_size:
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"the prefix is not below the limit of {maximum_size} bytes"
             )
-        self._prefixes.store_prefix(site_id, request.round_number, request.data)
+        self._prefixes.store_prefix(site_id, request.round_number, request.data, offset=request.offset)
         self._metrics.uploaded_bytes.inc(len(request.data))
 
     def discard_closed_uploads(self) -> None:

@@ -1,6 +1,6 @@
 """The first bytes of updates whose digest is not known yet. They are in memory, and may be lost."""
 
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 
 _MAXIMUM_TOTAL_SIZE = 256 * 1024**2
 
@@ -13,10 +13,17 @@ class PrefixStore:
         self._prefixes: dict[str, bytes] = {}
         self._total_size = 0
 
-    def store_prefix(self, site_id: str, round_number: int, data: bytes) -> None:
+    def store_prefix(self, site_id: str, round_number: int, data: bytes, *, offset: int = 0) -> None:
+        """Replace the site's prefix from `offset` on."""
         if round_number != self._round_number:
             self._round_number, self._prefixes, self._total_size = round_number, {}, 0
-        self._total_size -= len(self._prefixes.pop(site_id, b""))
+        stored = self._prefixes.pop(site_id, b"")
+        self._total_size -= len(stored)
+        if offset > len(stored):
+            raise RequestError(
+                ErrorCode.CONFLICT, f"offset {offset} is beyond the prefix of {len(stored)} bytes"
+            )
+        data = stored[:offset] + data
         if self._total_size + len(data) > _MAXIMUM_TOTAL_SIZE:
             raise UnavailableError(f"the prefixes of round {round_number} fill {_MAXIMUM_TOTAL_SIZE} bytes")
         self._prefixes[site_id] = data

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from mtfed.codec import Model, split_head
@@ -41,9 +42,14 @@ from mtfed.protocol.finishing import PathState
 _PATH_BLOCK_SUBJECT_COUNT = 1024
 
 
-def compute_path_sums(context: RoundContext) -> Iterator[SubjectSum]:
+def compute_path_sums(context: RoundContext, *, includes_residuals: bool = True) -> Iterator[SubjectSum]:
+    """Only the residuals' sums run the encoder. The other sums do not depend on `includes_residuals`."""
     directive = context.directive
-    states = {name: state for name, state in directive.path_states.items() if name in context.statistics}
+    states = {
+        name: state if includes_residuals else replace(state, residual_annealing=0.0)
+        for name, state in directive.path_states.items()
+        if name in context.statistics
+    }
     sums = {
         (name, field): BoundedSum.create_empty(name, field, length, get_path_bounds(state)[field])
         for name, state in states.items()

@@ -55,6 +55,8 @@ class LocalRound:
     """It is called after every batch."""
     send_delta: Callable[[TrainingResult], None] | None = None
     """A large site calls it after its local steps, if the tasks' terms can wait. They are still zeros."""
+    send_paths: Callable[[TrainingResult], None] | None = None
+    """It is called before the local steps, with the linear paths' sums, except those of their residuals."""
 
     @property
     def served(self) -> Model:

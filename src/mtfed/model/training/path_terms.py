@@ -8,7 +8,6 @@ from torch.nn import functional
 
 from mtfed.codec.linear_paths import BIAS_INDEX, FILTER_COUNT, WEIGHT_INDEXES
 from mtfed.learning.linear_path import (
-    CENTER_BOUND,
     CENTER_ROUND,
     CENTER_ROW,
     DIRECTION_ROW,
@@ -17,8 +16,8 @@ from mtfed.learning.linear_path import (
     NORM_ROUND,
     RESIDUAL_DIRECTION_ROW,
     RESIDUAL_ROW,
-    get_gradient_bound,
     get_moment_unit,
+    get_vector_bounds,
 )
 from mtfed.learning.residual_path import MOMENT_BOUND
 from mtfed.model.linear_path import PathInputs, compute_path_outputs
@@ -30,13 +29,7 @@ from mtfed.tasks.statistics import BIAS_INPUT, Doubles
 
 
 def get_path_bounds(state: PathState) -> dict[str, float]:
-    return {
-        "path_moment": 1.0,
-        "residual_moment": MOMENT_BOUND,
-        "path_center": CENTER_BOUND,
-        "path_gradient": get_gradient_bound(state),
-        "residual_gradient": state.residual_bound,
-    }
+    return {"path_moment": 1.0, "residual_moment": MOMENT_BOUND, **get_vector_bounds(state)}
 
 
 def compute_fold_outputs(path: Tensor, inputs: PathInputs) -> Tensor:

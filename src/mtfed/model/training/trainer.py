@@ -1,11 +1,13 @@
 """One site's work in one round, with or without a privacy budget."""
 
 import dataclasses
-from collections.abc import Mapping
+import functools
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
 
+from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
@@ -21,7 +23,7 @@ from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
 from mtfed.model.training.training_features import TrainingFeatures
 from mtfed.model.training.validation import add_validation_statistics, limit_subjects
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import Definition, Subspace
 from mtfed.tasks.statistics import create_statistics
 from mtfed.tasks.task_type import Labels
 from mtfed.updates.encoding import TrainingResult, create_untrained_result
@@ -102,9 +104,9 @@ class LocalTrainer:
                 if inputs.subspace is None:
                     _add_sums_and_reports(context)
                     return create_untrained_result(context.statistics)
-                return train_locally(
-                    context, inputs.subspace, generator, add_other_terms=_add_sums_and_reports
-                )
+                sent_fields = _send_path_sums(context, inputs.subspace)
+                add_other_terms = functools.partial(_add_sums_and_reports, sent_fields=sent_fields)
+                return train_locally(context, inputs.subspace, generator, add_other_terms=add_other_terms)
 
     def _create_context(self, inputs: LocalRound) -> RoundContext:
         head_size = None if inputs.subspace is None else self._encoder.layout.head_size
@@ -129,13 +131,34 @@ class LocalTrainer:
         )
 
 
-def _add_sums_and_reports(context: RoundContext) -> None:
-    for item in _compute_sums(context):
+def _send_path_sums(context: RoundContext, subspace: Subspace) -> set[tuple[str, str]]:
+    """Use the uplink during the local steps. Return the task and the field of each sum that is stored."""
+    if context.inputs.send_paths is None or context.class_minimum:
+        return set()
+    items = list(compute_path_sums(context, includes_residuals=False))
+    for item in items:
         store_sum(context, item, item.sum_terms())
+    size = reduce_layout(context.encoder.layout, subspace).parameter_count
+    context.inputs.send_paths(
+        TrainingResult(
+            tasks=context.statistics,
+            coefficients=np.zeros(size, np.float32),
+            step_scales=context.encoder.get_step_scales(subspace),
+        )
+    )
+    return {(item.task, item.field) for item in items}
+
+
+def _add_sums_and_reports(context: RoundContext, sent_fields: Collection[tuple[str, str]] = ()) -> None:
+    has_residual = any(state.residual_annealing for state in context.directive.path_states.values())
+    for item in _compute_sums(context, skips_paths=bool(sent_fields) and not has_residual):
+        if (item.task, item.field) not in sent_fields:
+            store_sum(context, item, item.sum_terms())
     if context.reports_metrics:
         add_validation_statistics(context)
         add_revision_flags(context)
 
 
-def _compute_sums(context: RoundContext) -> list[SubjectSum]:
-    return [item for compute_sums in SUM_FUNCTIONS for item in compute_sums(context)]
+def _compute_sums(context: RoundContext, *, skips_paths: bool = False) -> list[SubjectSum]:
+    functions = (item for item in SUM_FUNCTIONS if not (skips_paths and item is compute_path_sums))
+    return [item for compute_sums in functions for item in compute_sums(context)]

@@ -23,7 +23,7 @@ def is_unmasked(data: Buffer) -> bool:
 
 
 def list_unmasked_segments(update: Update) -> tuple[str, ...]:
-    return tuple(sorted(name for name, data in update.segments.items() if is_unmasked(data)))
+    return tuple(sorted(name for name in update.segments if is_unmasked(update.get_segment(name))))
 
 
 def check_masks(events: Sequence[Event], observation: Observation) -> Iterator[str]:

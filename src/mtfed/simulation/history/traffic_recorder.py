@@ -37,9 +37,9 @@ class TrafficRecorder:
         self.allowed_ports = allowed_ports
         self.has_polled = False
         self._uploads: dict[str, tuple[str, bytearray]] = {}
-        self.prefix = b""
-        """The data of the last `PrefixRequest`."""
         """By path, the digest and the bytes so far."""
+        self.prefix = b""
+        """The bytes that the last `PrefixRequest` has completed."""
         self._signing_times: dict[str, list[float]] = {}
         """By signature. Equal requests have the same one."""
 
@@ -176,7 +176,7 @@ class RecordedTlsObject(ssl.SSLObject):
         if isinstance(body, UploadRequest):
             self.recorder.inspect_upload(request.path, body)
         elif isinstance(body, PrefixRequest):
-            self.recorder.prefix = body.data
+            self.recorder.prefix = self.recorder.prefix[: body.offset] + body.data
             if is_unmasked(body.data):
                 self.recorder.report_leak(f"the prefix for round {body.round_number} is not masked")
         elif isinstance(body, ProbeRequest) and body.padding.strip(b"\0"):
