@@ -8,6 +8,8 @@
 
 **Fix.** A factor changes the mean too, so a mean within a factor of 1.5 shows the same unit. The std still decides for a mean near 0.
 
-**Open.** A mean that is corrected by a factor of 1.5 and by half a std still counts as another unit, and the former version refuses the code. `test_a_corrected_mean_without_a_unit_refuses_no_value` is its expected failure. Recording the site's own means with each accepted mapping could tell the two apart.
+A mean that was corrected by a factor of 1.5 still counted as another unit. The schemas alone cannot tell, so the record now has the site's own mean and std of each code, with two digits. If they are similar under both schemas, the source has not changed, and the lines apply. For a code without values at the site, the version refuses only if one factor could explain both the mean and the std.
 
-**Test.** `test_a_corrected_std_refuses_no_request` in `tests/serving/test_answers_around_migrations.py`, and `tests/data/test_version_mapping.py`.
+**Cost.** Each load of the data estimates those scalings, from at most a million values.
+
+**Tests.** `test_a_corrected_std_refuses_no_request` and `test_a_corrected_mean_refuses_no_request` in `tests/serving/test_answers_around_migrations.py`, and `tests/data/test_version_mapping.py`.

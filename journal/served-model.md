@@ -30,6 +30,6 @@ A model directory has no history. Its own mapping is the reference, and a factor
 - Any successful load counted as an acceptance. The process test's restore left the site without an accepted definition, so it inspected no row, and accepted a factor of 88 for the old schema. A load now needs rows.
 - Two schemas without units first counted as different units from 0.2 std. An ordinary new derivation would then have made the approved version refuse every request. The limit is now the inspection's own factor of 1.5.
 
-**Limits.** Both are inherent, because the files are the same as in a valid case. A factor that [moves the site's mean less than 1.5 times further from the schema's](served-premature-factor.md) applies to the old version from its edit until the site hears of the migration. And an export of `mtfed export` has no mapping to compare with, so for one patient it takes a line without a unit as it is. A cohort's range refuses that line.
+**Limits.** Both are inherent, because the files are the same as in a valid case. A factor that [looks like a correction](served-premature-factor.md) applies to the old version from its edit until the site hears of the migration. And an export of `mtfed export` has no mapping to compare with, so for one patient it takes a line without a unit as it is. A cohort's range refuses that line.
 
 **Cost.** A changed factor applies after one read of the site's data, and not within a second. A site's export refuses a directory whose factor differs until it is exported again, also after a mere correction. Loading an export holds its tensor file in memory once more. An import reloads the served model.

@@ -6,10 +6,15 @@
 
 **Cause.** A passed inspection counted as proof of the unit. It passes a ratio of up to 10 for a skewed code, and skips verified codes.
 
-**Fix.** `select_accepted_lines` compares the site's mean under both conversions. If the edit moves it over 1.5 times further from the schema's mean, the record keeps the former lines. A first attempt accepted an edit that adds `verified`, but the mark can be newer than the record and older than the factor.
+**Fix.** `select_accepted_lines` compares the site's mean under both conversions. An edit that changes it by a factor of 1.5 needs evidence: it brings the mean to the schema's, as a correction does, or back to the site's recorded one, as after a change of the source's unit. Otherwise the record keeps the former lines, for the versions that were [not trained with the edit](served-premature-rename.md).
 
-**Open.** The edit is still accepted if the factor is below 1.5, if the site's case mix offsets it, if the means are not positive or the site has no values of the code, or if no lines were accepted before it. `test_a_line_for_a_later_schema_is_not_recorded_as_accepted` has the expected failure for the case mix.
+| Earlier attempt | Why it failed |
+|---|---|
+| Accept an edit that adds `verified` | The mark can be newer than the record and older than the factor |
+| Accept every edit that does not move the mean 1.5 times further from the schema's | At a site with a quarter of the schema's mean, a factor of 9 passed. So did any factor of a negative mean |
 
-**Cost.** A true correction that moves the mean away from the schema's keeps the former factor, with a warning, until `schemas.msgpack` is deleted from the state directory. That discards the record of every schema, so an earlier version is left with its export's mapping.
+**What cannot be decided.** A site whose mean is a ninth of the schema's, and which enters a factor of 9, has the same files whether it corrects an error or prepares a migration. The edit applies, because such a case mix is much rarer than such an error. So does a factor below 1.5, and one of a code without values.
+
+**Cost.** A true correction without that evidence keeps the former factor, with a warning, until a version has been trained with it or `schemas.msgpack` is deleted from the state directory. That discards the record of every schema, so an earlier version is left with its export's mapping.
 
 **Test.** `test_a_factor_for_a_coming_migration_changes_no_answer` and `test_a_line_for_a_coming_migration_changes_no_answer` in `tests/serving/test_answers_around_migrations.py`, and `tests/data/test_version_mapping.py`.

@@ -8,6 +8,6 @@
 
 **A fix that was undone.** The resolver also saw the request's numbers. But a JSON number always has a point, so a heart rate of 80.5 turned a lactate of `1,250` into 1250, and a risk of .047 into .998. A second retest found that.
 
-**Open.** The text is refused as ambiguous, also under a code that the version does not read. Refusing only the texts of codes that it reads is left to try.
+**Fix.** An ambiguous text refuses the request only if a number of its code is a feature, by the rules, the mapping, the modifier and the schema. Texts of other codes still count as evidence for the decimal mark, as in an import. A request without an ambiguous text does no more work.
 
 **Tests.** `tests/serving/test_thousands_separators.py` and `tests/serving/test_decimal_commas.py`.

@@ -8,7 +8,7 @@ from mtfed.data.rules.code_readings import CodeResolver
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import DataRules
 from mtfed.protocol.definition import FeatureSpec
-from tests.support.open_bugs import check_setup, create_open_case
+from tests.support.open_bugs import check_setup
 
 
 def test_a_code_extends_another_after_any_separator():
@@ -41,13 +41,7 @@ def test_only_one_factor_between_two_stated_units_is_a_conversion(code, old, new
     assert is_unit_conversion(old, new) == (expected == "converted")
 
 
-@pytest.mark.parametrize(
-    "codes",
-    [
-        ["CULTURE//POSITIVE", "CULTURE"],
-        create_open_case(["CULTURE//POSITIVE"], reason="the added code extends no code of the schema"),
-    ],
-)
+@pytest.mark.parametrize("codes", [["CULTURE//POSITIVE", "CULTURE"], ["CULTURE//POSITIVE"]])
 def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes):
     def find_index(features):
         resolver = CodeResolver(DataRules(), CodeMapping.from_records(()), features, lambda _: False, {})
@@ -56,3 +50,18 @@ def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes
     features, added = [FeatureSpec(code=code) for code in codes], FeatureSpec(code="CULTURE//Urine")
     check_setup(find_index(features) == 0, "the event is not read as CULTURE//POSITIVE")
     assert find_index([*features, added]) == 0 or list_extending_codes([added.code], features)
+
+
+@pytest.mark.parametrize(
+    ("code", "added", "expected"),
+    [
+        ("CULTURE//positive", "culture_left ear", True),
+        ("CULTURE//E COLI", "CULTURE//SPUTUM", True),
+        ("DIAGNOSIS//I50", "DIAGNOSIS//Primary", True),
+        ("CULTURE//POSITIVE", "CULTURE//NEGATIVE", False),
+        ("CULTURE//E COLI", "CULTURE//S AUREUS", False),
+        ("MEDICATION//Heparin", "MEDICATION//Aspirin", False),
+    ],
+)
+def test_a_modifier_is_distinguished_from_another_category(code, added, expected):
+    assert list_extending_codes([added], [FeatureSpec(code=code)]) == [added] * expected

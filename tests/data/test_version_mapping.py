@@ -89,6 +89,13 @@ SITE_CASES = {  # The site's schemas with their accepted lines, its current line
     "changed source with mean 0": ([(CENTERED, ""), (CENTERED_RESCALED, "")], "", "LACTATE", None, REFUSED),
     "rename in advance": ([(OLD, "")], "LACTATE,,LAB//LAC,", "LACTATE", None, 4),
     "split in advance": ([(OLD, "ART,,LACTATE,")], "ART,,ARTERIAL_LACTATE,", "ART", None, 4),
+    "added target": (
+        [(OLD, "LACTATE,,LAB//LAC,"), (RENAMED, None)],
+        "LACTATE,,LAB//LAC,",
+        "LACTATE",
+        "mmol/L",
+        None,
+    ),
     "deleted line": ([(OLD, "LAC,,LACTATE,")], "", "LAC", None, None),
     "discarded at once": ([(OLD, "LAC,,LACTATE,")], "LAC,,,", "LAC", None, None),
 }
@@ -104,11 +111,31 @@ def test_the_first_schemas_version_reads_a_value_as_in_its_training(history, tex
     assert read_value(features, apply_pinned_lines(lines, pinned.lines), code, unit) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a doubled mean counts as another unit")
 def test_a_corrected_mean_without_a_unit_refuses_no_value():
     accepted = [SchemaMapping(OLD_UNSTATED, []), SchemaMapping(CORRECTED_MEAN, [])]
     pinned = pin_site_lines(CORRECTED_MEAN, accepted[0], accepted)
     assert read_value(CORRECTED_MEAN, pinned.lines, "LACTATE", None) == 4
+
+
+@pytest.mark.parametrize(
+    ("features", "later_scaling", "expected"),
+    [(OLD_UNSTATED, (3.3, 2.9), 4), (OLD_UNSTATED, (27, 27), REFUSED), (OLD, (3, 3), REFUSED)],
+)
+def test_the_sites_own_values_show_whether_its_source_has_changed(features, later_scaling, expected):
+    later = NEW if features is OLD else NEW_UNSTATED
+    accepted = [
+        SchemaMapping(later, [], {"LACTATE": later_scaling}),
+        SchemaMapping(features, [], {"LACTATE": (3, 3)}),
+    ]
+    pinned = pin_site_lines(features, SchemaMapping(later, []), accepted)
+    assert read_value(features, pinned.lines, "LACTATE", None) == expected
+
+
+def test_a_factor_that_restores_the_sites_recorded_mean_is_accepted():
+    """The source has changed its unit, at a site whose case mix has twice the schema's mean."""
+    accepted = [SchemaMapping(OLD, [], {"LACTATE": (4, 4)})]
+    current = SchemaMapping(OLD, create_lines("LACTATE,,LACTATE,0.25"))
+    assert read_value(OLD, select_accepted_lines(current, accepted, lambda _: 4.1), "LACTATE", None) == 1
 
 
 @pytest.mark.parametrize(
@@ -138,12 +165,9 @@ def test_a_migrated_version_takes_no_line_that_was_accepted_for_another_unit(his
         ("", "LACTATE,,LACTATE,1.25", 2.5, 5),
         ("LACTATE,,LACTATE,0.25", "", 2, 4),
         ("", "LACTATE,,LACTATE,9", 2, 36),
-        pytest.param(
-            *("", "LACTATE,,LACTATE,9", 4.5, 4),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the site's case mix is a quarter of the mean"
-            ),
-        ),
+        ("", "LACTATE,,LACTATE,9", 4.5, 4),
+        ("", "LACTATE,,LACTATE,2", 2.8, 4),
+        ("", "LACTATE,,LACTATE,9", -9, 4),
     ],
 )
 def test_a_line_for_a_later_schema_is_not_recorded_as_accepted(former, text, site_mean, expected):

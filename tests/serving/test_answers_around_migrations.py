@@ -142,12 +142,26 @@ def wide_schema(monkeypatch):
 
 @pytest.mark.parametrize("std", [25, 17])
 async def test_a_corrected_std_refuses_no_request(wide_schema, coordinator, std):
+    await check_corrected_scaling(f"HR,86,{std},")
+
+
+@pytest.fixture
+def high_schema(monkeypatch):
+    """HR has no unit, and one factor would explain the correction of both its mean and its std."""
+    monkeypatch.setattr(test_one_patient, "FEATURES", FEATURES.replace("HR,86,17,/min", "HR,140,45,"))
+
+
+async def test_a_corrected_mean_refuses_no_request(high_schema, coordinator):
+    await check_corrected_scaling("HR,86,17,")
+
+
+async def check_corrected_scaling(row):
     await run_command("site", "approve", *OPTIONS)
     request = create_request("HR", 130.0)
     async with run_server(Path("serve.log"), *OPTIONS, "--require-approval") as server, run_site():
         await server.wait_for_version(4)
         before = await server.score_patient(request)
-        write_text("features.csv", FEATURES.replace("HR,86,17,/min", f"HR,86,{std},"))
+        write_text("features.csv", FEATURES.replace("HR,86,17,/min", row))
         await train_until(7)
         await wait_until(lambda: len(read_schema_history(STATE).accepted) == 2)
         await asyncio.sleep(5)

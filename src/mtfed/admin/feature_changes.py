@@ -4,29 +4,56 @@ A comparison of two models' outputs starts from feature rows, so it cannot detec
 """
 
 import math
+import re
 from collections.abc import Iterable, Sequence
 
 from mtfed.data.rules.mapping import MappingRule
-from mtfed.data.rules.result_words import find_schema_words
+from mtfed.data.rules.result_words import RESULT_WORDS, find_schema_words
 from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 
 _CONVERSION_TOLERANCE = 0.01
 """The relative error of a ratio of a converted mean and std that have three significant digits."""
+_SEPARATOR = re.compile(r"[\s_/:]+")
+_SPECIMEN = re.compile(
+    r"\b(?:blood|serum|plasma|arterial|venous|capillary|urine|csf|stool|fa?eces|sputum|saliva|ascites|bile"
+    r"|fluid|swab|wound|tissue|biopsy|abscess|aspirate|lavage|washings?|catheter|marrow|culture)\b"
+    r"|[血尿痰便液]|拭子",
+    re.IGNORECASE,
+)
 
 
 def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureSpec]) -> list[str]:
-    """Return those of `added_codes` that are a code of `features` with a suffix, after any separator.
+    """Return those of `added_codes` that can take events from `features`, because they end in a modifier.
 
-    Such a code takes the events that have the suffix as their modifier.
+    That is a code of `features` with a suffix, after any separator, or a modifier beside a code's categories.
     """
     keys = {normalize_spelling(feature.code) for feature in features}
+    categories: dict[str, list[str]] = {}
+    for feature in features:
+        base, _, text = feature.code.rpartition("//")
+        if base and feature.mean is None:
+            categories.setdefault(normalize_spelling(base), []).append(text)
+    has_results = {
+        key: any(text.lower() in RESULT_WORDS for text in texts) for key, texts in categories.items()
+    }
+    is_upper_case = {key: all(text == text.upper() for text in texts) for key, texts in categories.items()}
+
+    def is_modifier(base: str, text: str) -> bool:
+        """A derived schema has its categories in upper case, and its modifiers as the source spells them."""
+        if (key := normalize_spelling(base)) not in categories or text.lower() in RESULT_WORDS:
+            return False
+        return (
+            has_results[key] or bool(_SPECIMEN.search(text)) or (is_upper_case[key] and text != text.upper())
+        )
+
     return [
         code
         for code in added_codes
         for key in [normalize_spelling(code)]
         if any(character == " " and key[:index] in keys for index, character in enumerate(key))
+        or any(is_modifier(code[: match.start()], code[match.end() :]) for match in _SEPARATOR.finditer(code))
     ]
 
 

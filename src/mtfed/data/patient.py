@@ -23,10 +23,11 @@ from mtfed.data.meds.identifiers import map_identifier
 from mtfed.data.meds.reader import add_zone_facts
 from mtfed.data.rules import calendar
 from mtfed.data.rules.arrays import Strings, create_series
+from mtfed.data.rules.code_readings import CodeResolver
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.event_times import NO_TIME, PLACEHOLDER
 from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.normalization import STORED_SCHEMA, ReadRules, annotate_events
+from mtfed.data.rules.normalization import STORED_SCHEMA, ReadRules, annotate_events, normalize_modifier
 from mtfed.data.rules.records import DataRules, Proposal
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.protocol.definition import FeatureSpec
@@ -115,6 +116,20 @@ class PatientReader:
             return self._read_events(patient)
         finally:
             self._limit_retained_texts(patient.events)
+
+    def list_read_codes(self, events: pl.DataFrame) -> set[str]:
+        """Return the local codes under which a number in one of `events`, with their `unit`, is a feature."""
+        modifier = pl.col("modifier") if "modifier" in events else pl.lit(None, pl.String)
+        keys = events.select("code", "unit", modifier=normalize_modifier(modifier)).unique().rows()
+        return {
+            code
+            for code, unit, modifier_name in keys
+            if self._resolver.resolve_code(code, unit, modifier_name, None)[1] is not None
+        }
+
+    @functools.cached_property
+    def _resolver(self) -> CodeResolver:
+        return CodeResolver(self._rules, self._mapping, self._features, lambda _: False, {})
 
     def _limit_retained_texts(self, events: pl.DataFrame) -> None:
         """The compiled rules keep a reading of each distinct text, so they are discarded after many."""

@@ -38,6 +38,7 @@ from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.requests import RoundRequests
 from mtfed.site.rounds.training import SiteTrainer, TrainerCache
+from mtfed.site.schema_history import record_first_update
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
 from mtfed.site.versions.catch_up import CatchUp
 from mtfed.site.versions.retention import VersionRetainer
@@ -88,6 +89,8 @@ class _SiteLoop:
         self._masking_guard = MaskingGuard(state)
         self._ledger_file = LedgerFile(state.ledger_path)
         self._trainers = TrainerCache(state, self._ledger_file)
+        self._updated_admission: object = None
+        """That of the last update with a receipt. Each load of the data gives a new one."""
         self._admission_tasks: set[str] = set()
         """The federation's tasks when the trainers' admission was decided. A failure can keep an old one."""
         self._recorder = ActivityRecorder(state)
@@ -287,6 +290,11 @@ class _SiteLoop:
                 return
             if self._participation.acknowledged_round == assignment.round_number:
                 self._requests.record_update(trainer.data.admission, assignment.round_number)
+                if trainer.data.admission is not self._updated_admission:
+                    self._updated_admission = trainer.data.admission
+                    await asyncio.to_thread(
+                        record_first_update, self._state, assignment.epoch, assignment.base_version
+                    )
             if trainer.label_checker.withheld_tasks is not None:
                 self._withheld_tasks = trainer.label_checker.withheld_tasks
             await self._register_label_counts(federation)

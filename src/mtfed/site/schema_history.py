@@ -1,6 +1,5 @@
 """The latest schema and tasks, and the mapping with which the site's data has fitted each schema."""
 
-import functools
 import logging
 from collections.abc import Mapping, Sequence
 
@@ -9,22 +8,59 @@ from msgspec.structs import replace
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.rules.mapping import apply_pinned_lines
 from mtfed.data.rules.records import MappingRecord
-from mtfed.data.rules.version_mapping import PinnedLines, SchemaMapping, pin_site_lines, select_accepted_lines
+from mtfed.data.rules.version_mapping import (
+    PinnedLines,
+    Scaling,
+    SchemaMapping,
+    pin_site_lines,
+    select_accepted_lines,
+)
 from mtfed.data.scaling import estimate_scaling
+from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.base import Name, Struct
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import StorageError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.manifest import Manifest
 from mtfed.site.state import SiteState, StateFile, StateVersion, encode_file, read_recomputable_file
 from mtfed.storage.files import write_atomically
 
+_SERIES_LIMIT = 10**6
+"""The size of the sample from which the scalings of all codes are estimated."""
+
 _logger = logging.getLogger(__name__)
+
+
+class TrainedEdit(Struct, frozen=True, kw_only=True):
+    """One local code's lines, with which the site trains although they may be meant for a later schema."""
+
+    lines: tuple[MappingRecord, ...]
+    first_base: tuple[int, int] | None = None
+    """The epoch and the base version of the site's first update with them."""
+
+    def applies_to_version(self, manifest: Manifest) -> bool:
+        trained_version = max((head.changed_version for head in manifest.heads.values()), default=0)
+        base = self.first_base
+        return base is not None and base[0] <= manifest.epoch and base[1] < trained_version
 
 
 class AcceptedMapping(Struct, frozen=True, kw_only=True):
     features: tuple[FeatureSpec, ...]
     mapping: tuple[MappingRecord, ...]
+    edits: tuple[TrainedEdit, ...] = ()
+    """Oldest first. They replace lines of `mapping` only for a version that was trained with them."""
+    site_scalings: dict[str, Scaling] = {}
+    """By code, with two significant digits."""
+
+    def create_mapping(self, manifest: Manifest | None = None) -> SchemaMapping:
+        lines, trained_codes = self.mapping, []
+        for edit in self.edits:
+            if manifest and edit.applies_to_version(manifest):
+                lines = apply_pinned_lines(lines, edit.lines)
+                trained_codes.append(edit.lines[0].local_code)
+        return SchemaMapping(self.features, lines, self.site_scalings, trained_codes)
 
 
 class SchemaHistory(StateFile, frozen=True, kw_only=True):
@@ -39,12 +75,13 @@ class SchemaHistory(StateFile, frozen=True, kw_only=True):
 
     def pin_lines(
         self,
+        manifest: Manifest,
         features: Sequence[FeatureSpec],
         mapping: Sequence[MappingRecord],
         exported: Sequence[MappingRecord] | None = None,
     ) -> PinnedLines:
         """Return what a version with `features` needs in place of `mapping`. `exported` is its own."""
-        accepted = [SchemaMapping(item.features, item.mapping) for item in self.accepted]
+        accepted = [item.create_mapping(manifest) for item in self.accepted]
         if exported is not None:
             accepted.append(SchemaMapping(features, exported))
         return pin_site_lines(features, SchemaMapping(self.features, mapping), accepted)
@@ -73,23 +110,68 @@ def record_accepted_mapping(
         return
     if (stored := read_schema_history(state)) and stored.features == features:
         others = (item for item in stored.accepted if item.features != features)
-        lines = select_accepted_lines(
-            SchemaMapping(features, dataset.rules.mapping),
-            [SchemaMapping(item.features, item.mapping) for item in stored.accepted],
-            functools.partial(_estimate_mean, dataset, features),
-        )
-        entry = AcceptedMapping(features=features, mapping=lines)
+        current = SchemaMapping(features, dataset.rules.mapping, _estimate_scalings(dataset, features))
+        _write_history(state, replace(stored, accepted=(_create_entry(current, stored), *others)), stored)
+
+
+def record_first_update(state: SiteState, epoch: int, base_version: int) -> None:
+    """Call it once the first update after `record_accepted_mapping` has a receipt."""
+    if (stored := read_schema_history(state)) and stored.accepted:
+        newest, *others = stored.accepted
+        edits = (replace(edit, first_base=edit.first_base or (epoch, base_version)) for edit in newest.edits)
+        entry = replace(newest, edits=tuple(edits))
         _write_history(state, replace(stored, accepted=(entry, *others)), stored)
 
 
-def _estimate_mean(dataset: SiteDataset, features: Sequence[FeatureSpec], spec: FeatureSpec) -> float | None:
-    """Estimate the mean of `spec` from each subject's first value. Return None if there is no value."""
+def _create_entry(current: SchemaMapping, history: SchemaHistory) -> AcceptedMapping:
+    means = {code: mean for code, (mean, _) in current.site_scalings.items()}
+    accepted = [item.create_mapping() for item in history.accepted]
+    kept = SchemaMapping(
+        current.features, select_accepted_lines(current, accepted, lambda spec: means.get(spec.code))
+    )
+    scalings = {
+        code: (float(f"{mean:.2g}"), float(f"{std:.2g}"))
+        for code, (mean, std) in current.site_scalings.items()
+    }
+    edits: list[TrainedEdit] = []
+    for key, local_code in {
+        normalize_spelling(line.local_code): line.local_code for line in kept.records
+    }.items():
+        if (lines := tuple(current.get_lines(local_code))) == tuple(kept.get_lines(local_code)):
+            continue
+        previous = history.accepted[0]
+        trained = [
+            edit
+            for edit in previous.edits
+            if edit.first_base and normalize_spelling(edit.lines[0].local_code) == key
+        ]
+        edits += trained if trained and trained[-1].lines == lines else [*trained, TrainedEdit(lines=lines)]
+        for spec in kept.list_specs(kept.get_lines(local_code)):  # Its scaling was not measured under `kept`.
+            scalings.pop(spec.code, None)
+            if spec.code in previous.site_scalings:
+                scalings[spec.code] = previous.site_scalings[spec.code]
+    return AcceptedMapping(
+        features=tuple(current.features),
+        mapping=tuple(kept.records),
+        edits=tuple(edits),
+        site_scalings=scalings,
+    )
+
+
+def _estimate_scalings(dataset: SiteDataset, features: Sequence[FeatureSpec]) -> dict[str, Scaling]:
+    """Estimate the scaling of each code that has values, from each subject's first one."""
     if not isinstance(dataset.training.features, EventFeatures):
-        return None
+        return {}
     arrays = dataset.training.features.table.arrays
-    values = arrays.values[arrays.event_offsets[:-1][arrays.code_indexes == features.index(spec)]]
-    values = values[np.isfinite(values)]
-    return estimate_scaling(values)[0] if len(values) else None
+    series = np.arange(min(count := len(arrays.code_indexes), _SERIES_LIMIT))
+    if count > _SERIES_LIMIT:  # A constant stride could equal a subject's number of codes.
+        series = np.sort(np.random.default_rng(0).integers(count, size=_SERIES_LIMIT))
+    values = arrays.values[arrays.event_offsets[series]]
+    indexes, values = arrays.code_indexes[series][np.isfinite(values)], values[np.isfinite(values)]
+    order = indexes.argsort(kind="stable")
+    distinct, starts = np.unique(indexes[order], return_index=True)
+    groups = zip(distinct, np.split(values[order], starts)[1:], strict=True)
+    return {features[index].code: estimate_scaling(part) for index, part in groups if features[index].std}
 
 
 def _write_history(state: SiteState, history: SchemaHistory, stored: SchemaHistory | None) -> None:

@@ -3,7 +3,8 @@
 A step runs only on the rows that it can change, because a request has milliseconds.
 """
 
-from collections.abc import Mapping, Sequence
+import functools
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -65,8 +66,14 @@ class _Time(NamedTuple):
 class PatientImporter:
     """Keep it between patients, in one thread at a time."""
 
-    def __init__(self, rules: DataRules, directory: Path | None) -> None:
-        """What the imports into `directory` have decided applies, as in an append."""
+    def __init__(
+        self, rules: DataRules, directory: Path | None, list_read_codes: Callable[[pl.DataFrame], set[str]]
+    ) -> None:
+        """What the imports into `directory` have decided applies, as in an append.
+
+        For `list_read_codes`, see `PatientReader`.
+        """
+        self._list_read_codes = list_read_codes
         self._rules, self._changed_results, self._stored_units = rules, None, UNIT_SCHEMA.to_frame()
         if directory and (numbers := list_batch_numbers(directory)):
             self._changed_results = read_batch_record(directory, numbers[-1]).changed_results
@@ -138,7 +145,9 @@ class PatientImporter:
             candidates = frame.filter(unit=FLAG_OR_LITERS)["name"]
             liter_codes = list_liter_codes(candidates, (pair for pair in units if pair[1]))
         events = events.with_columns(text_value=pl.lit(None, pl.String))
-        facts = frame.select(**select_result_facts(values.select_number(), liter_codes))
+        get_read_codes = functools.cache(lambda: self._list_read_codes(rows.with_columns(frame["unit"])))
+        number = values.select_number(lambda code: code in get_read_codes())
+        facts = frame.select(**select_result_facts(number, liter_codes))
         return events.with_columns(events[column.name].scatter(indexes, column) for column in facts)
 
     def _propose_zones(self, events: pl.DataFrame, time: datetime, offset: int) -> tuple[str, ...]:

@@ -6,8 +6,7 @@ a refusal. journal/served-model.md has the reasons.
 """
 
 import functools
-import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -25,14 +24,27 @@ _MEAN_RATIO_LIMIT, _STD_RATIO_LIMIT = 1.5, 3.0
 _MINIMUM_MEAN_TO_STD = 0.25
 """A mean that is nearer to 0 may be unchanged by a factor."""
 
+Scaling = tuple[float, float]
+"""A mean and a std."""
 _Conversion = tuple[FeatureSpec, float, float]
 
 
 class SchemaMapping:
     """A mapping, and the schema to which it converts."""
 
-    def __init__(self, features: Sequence[FeatureSpec], records: Sequence[MappingRecord]) -> None:
-        self.features, self.records = features, records
+    def __init__(
+        self,
+        features: Sequence[FeatureSpec],
+        records: Sequence[MappingRecord],
+        site_scalings: Mapping[str, Scaling] = {},
+        trained_codes: Sequence[str] = (),
+    ) -> None:
+        """`site_scalings` describes the site's values under `records`, by the code in `features`.
+
+        The version in question was trained with the lines of `trained_codes`, so no older ones apply to it.
+        """
+        self.trained_keys = set(map(normalize_spelling, trained_codes))
+        self.features, self.records, self.site_scalings = features, records, site_scalings
         self._matcher = CodeMatcher(features)
 
     def find_spec(self, code: str | None) -> FeatureSpec | None:
@@ -99,6 +111,9 @@ def pin_site_lines(
             for item in (current, *accepted)
             if all(_has_same_meaning(version.find_spec(code), item.find_spec(code)) for code in codes)
         ]
+        for index, item in enumerate(compatible):
+            if normalize_spelling(local_code) in item.trained_keys:
+                del compatible[index + 1 :]
         if current in compatible:
             if interim_lines := _select_interim_lines(local_code, current, accepted, compatible[1:]):
                 result.add_lines(interim_lines)
@@ -125,27 +140,37 @@ def select_accepted_lines(
         lines = former.get_lines(local_code)
         if not any(line.refusal for line in lines) and (
             _has_unknown_target(local_code, current)
-            or _has_worse_fit(local_code, former, current, estimate_mean)
+            or _has_unexplained_change(local_code, former, current, accepted, estimate_mean)
         ):
             kept_lines += lines
     return apply_pinned_lines(current.records, kept_lines)
 
 
-def _has_worse_fit(
+def _has_unexplained_change(
     local_code: str,
     former: SchemaMapping,
     current: SchemaMapping,
+    accepted: Sequence[SchemaMapping],
     estimate_mean: Callable[[FeatureSpec], float | None],
 ) -> bool:
-    """Whether the edit moves the site's mean away from the schema's."""
+    """Whether the edit moves the site's mean, and neither to the schema's nor back to its recorded one.
+
+    The first shows a correction, and the second that the source has changed its unit.
+    """
     for (spec, old_factor, old_offset), (_, factor, offset) in _iterate_changes(local_code, former, current):
-        if spec.mean and (mean := estimate_mean(spec)):
-            ratio = mean / spec.mean
-            old_ratio = ((mean - offset) / factor * old_factor + old_offset) / spec.mean
-            if min(ratio, old_ratio) > 0 and (
-                abs(math.log(ratio)) > abs(math.log(old_ratio)) + math.log(_MEAN_RATIO_LIMIT)
-            ):
-                return True
+        if not (mean := estimate_mean(spec)):
+            continue
+        old_mean = (mean - offset) / factor * old_factor + old_offset
+        recorded_means = (
+            item.site_scalings[spec.code][0]
+            for item in accepted
+            if spec.code in item.site_scalings and _has_same_meaning(spec, item.find_spec(spec.code))
+        )
+        if not _is_similar_mean(mean, old_mean) and not any(
+            _is_similar_mean(mean, expected) and not _is_similar_mean(old_mean, expected)
+            for expected in (spec.mean or 0, next(recorded_means, 0))
+        ):
+            return True
     return False
 
 
@@ -204,12 +229,15 @@ def _select_former_lines(
         is_ambiguous = any(
             _clear_pins(other.get_lines(local_code)) == _clear_pins(lines)
             and (other_spec := other.find_spec(spec.code))
-            and not _has_similar_scaling(spec, other_spec)
+            and _has_changed_source(spec, item, other_spec, other)
             for other in accepted[: accepted.index(item)]
             for spec in version.list_specs(lines)
         )
         if version.list_specs(lines) and not is_ambiguous:
             return lines
+    for item in compatible:  # The version has never read it, because only the later schema has its target.
+        if _has_unknown_target(local_code, item):
+            return item.get_lines(local_code)
     current_specs = [(spec, current.find_spec(spec.code)) for spec in version.list_specs(current_lines)]
     if current_specs and all(other and _has_similar_scaling(spec, other) for spec, other in current_specs):
         return current_lines
@@ -218,6 +246,22 @@ def _select_former_lines(
         f"the schema has changed {spec.code!r}, and the site has no line that is known to fit this version"
     )
     return _create_refusal(local_code, spec, f"{cause}; use a later version")
+
+
+def _has_changed_source(
+    old_spec: FeatureSpec, old: SchemaMapping, new_spec: FeatureSpec, new: SchemaMapping
+) -> bool:
+    """Whether the values may have changed their unit, given that the same lines have fitted both specs."""
+    if _has_similar_scaling(old_spec, new_spec):
+        return False
+    if (old_spec.unit and new_spec.unit) or not (old_spec.std and new_spec.std):
+        return True
+    old_scaling, new_scaling = old.site_scalings.get(old_spec.code), new.site_scalings.get(new_spec.code)
+    if old_scaling and new_scaling:
+        return not _is_similar_scaling(old_scaling, new_scaling)
+    # The site has no values. A factor would have kept the ratio of the mean to the std.
+    low, high = sorted(abs(spec.mean or 0) / (spec.std or 1) for spec in (old_spec, new_spec))
+    return high <= max(_STD_RATIO_LIMIT * low, _MINIMUM_MEAN_TO_STD)
 
 
 def pin_directory_lines(
@@ -306,12 +350,18 @@ def _has_similar_scaling(first: FeatureSpec, second: FeatureSpec) -> bool:
     if (first.unit and second.unit) or first.mean is None or second.mean is None:
         return False
     assert first.std is not None and second.std is not None
-    (low_mean, high_mean), (low_std, high_std) = (
-        sorted((first.mean, second.mean)),
-        sorted((first.std, second.std)),
-    )
+    return _is_similar_scaling((first.mean, first.std), (second.mean, second.std))
+
+
+def _is_similar_mean(first: float, second: float) -> bool:
+    smaller, larger = sorted((first, second), key=abs)
+    return bool(smaller) and 0 < larger / smaller < _MEAN_RATIO_LIMIT
+
+
+def _is_similar_scaling(first: Scaling, second: Scaling) -> bool:
+    (low_mean, high_mean), (low_std, high_std) = map(sorted, zip(first, second, strict=True))
     smaller, larger = sorted((low_mean, high_mean), key=abs)
-    has_similar_mean = bool(smaller) and 0 < larger / smaller < _MEAN_RATIO_LIMIT
+    has_similar_mean = _is_similar_mean(smaller, larger)
     if has_similar_mean and (smaller == larger or abs(smaller) > _MINIMUM_MEAN_TO_STD * low_std):
         return True  # A factor would have changed the mean too, so another std is a correction.
     return (has_similar_mean or high_mean - low_mean < low_std / 2) and high_std < _STD_RATIO_LIMIT * low_std

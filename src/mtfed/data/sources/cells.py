@@ -108,8 +108,9 @@ class ValueParser:
         record_remark(summary, "value read as its bound", frame.filter("is_bound"), "value")
         record_remark(summary, "value read without its flag", frame.filter("is_flagged"), "value")
 
-    def select_number(self) -> pl.Expr:
-        """Return each row's number. Call it after the last frame."""
+    def select_number(self, is_read: Callable[[str], bool] = lambda _: True) -> pl.Expr:
+        """Return each row's number, after the last frame. It may be ambiguous unless its code `is_read`."""
+        self._marks.retain_ambiguous_cells(is_read)
         index = self._marks.resolve_index()
         other_reading = pl.col(f"number_{1 - index}")
         if self._number_format:  # A code that has only cells with the other mark holds lists.

@@ -79,7 +79,8 @@ class Scorer:
             reader = open_reader(directory, UNRESTRICTED, model_rules, features)
             rules, mapping, modifier_columns = reader.rules, reader.mapping, reader.modifier_columns
         patient_reader = PatientReader(features, rules, mapping, modifier_columns)
-        return patient_reader, InputChecker(features, mapping), PatientImporter(rules, directory)
+        importer = PatientImporter(rules, directory, patient_reader.list_read_codes)
+        return patient_reader, InputChecker(features, mapping), importer
 
     def predict_rows(
         self,

@@ -56,8 +56,8 @@ class ServedModel:
         if self.unchecked_codes:
             messages.append(
                 f"{', '.join(map(repr, self.unchecked_codes))} keep their former conversion, or are refused, "
-                f"until the site's data fits the schema with the current {layout.MAPPING_FILE}; "
-                "see `mtfed site check`"
+                f"until the site's data confirms the current {layout.MAPPING_FILE}, or a version that was "
+                "trained with it is served; see `mtfed site check` and docs/serving.md"
             )
         return messages
 
@@ -142,7 +142,7 @@ def resolve_served_model(state: SiteState, export: Export, *, checks_mapping: bo
     directory, features = resolve_directory(configuration.data_directory), export.definition.features
     rules, history = read_site_rules(directory, state.rules_path, UNRESTRICTED), _read_history(state)
     history = history or SchemaHistory(features=features, tasks=dict(export.manifest.settings.tasks))
-    pinned = history.pin_lines(features, rules.mapping, export.site_mapping)
+    pinned = history.pin_lines(export.manifest, features, rules.mapping, export.site_mapping)
     if pinned.unchecked_codes and checks_mapping:
         check_mapping(state.directory)
         return resolve_served_model(state, export)

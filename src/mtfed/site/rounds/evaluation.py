@@ -172,7 +172,7 @@ class SiteEvaluator:
             and definition.features != trainer.definition.features
             and (history := read_schema_history(state))
         ):
-            rules = history.pin_lines(definition.features, rules.mapping).apply_lines(rules)
+            rules = history.pin_lines(manifest, definition.features, rules.mapping).apply_lines(rules)
         with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
             dataset = load_dataset(
                 configuration.data_directory,

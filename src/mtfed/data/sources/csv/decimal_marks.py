@@ -1,5 +1,6 @@
 """Deciding whether the numbers of a file have a decimal point or a decimal comma."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 from mtfed.data.sources.csv.numbers import DECIMAL_MARKS
@@ -36,6 +37,10 @@ class DecimalMarkResolver:
         index = int(readings[0] is None)
         self._evidence[index].setdefault(code, f"line {line_number} has {text!r} ({DECIMAL_MARKS[index]})")
         self._has_grouped_decimal[index] |= "." in text and "," in text
+
+    def retain_ambiguous_cells(self, is_read: Callable[[str], bool]) -> None:
+        """Accept either reading for each code whose numbers are not read. Its other cells remain evidence."""
+        self._ambiguous_cells = {key: cell for key, cell in self._ambiguous_cells.items() if is_read(key[0])}
 
     def resolve_index(self) -> int:
         """Return the index of the reading to prefer, or raise `DataError`. Call it after the last cell."""
