@@ -44,12 +44,48 @@ The fit is a Gaussian process on the log hazard in the log time, averaged over t
 - The shape is pooled over the sites, as a pooled Kaplan-Meier curve is. If the sites with a short follow-up also have another risk, both are biased a little.
 - The path takes an output's own subjects from the round's sums. The finishing rounds clamp the path and the residual separately, and the served path clamps their sum. That differs only if one of them saturates, which it did because of the wrong count.
 
-## What remains
+## A weight for each stratum of the risk
 
 An independent retest used log-normal times, so that sicker patients also have their events earlier. The mean risk at 365 days was .280 for a true .326, and `recalibrate` turned a correct .319 into .260.
-All rows share one survivor weight, which is exact only if the odds of all patients are proportional within an interval. The simulations above had a weak effect of the features, which hid that.
-A weight for each row needs the shape of that row's hazard, which the model does not have. More horizons give it, because a short interval has few censored rows. This is open.
+All rows shared one survivor weight, which is exact only if the odds of all patients are proportional within an interval. The simulations above had a weak effect of the features, which hid that.
 
-**Cost.** A site splits its labels again three times in a cycle. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
+| Option | Verdict |
+|---|---|
+| Inverse probability of censoring weights, from the pooled or the site's own follow-up | Not built. It keeps only the rows that were followed to the interval's end: 8% with a mean follow-up of 120 days. If the follow-up depends on a feature, the patients with a short one keep only their events |
+| Several internal outputs for each interval | Not built. It changes every stored head, and each output needs its own minimum of positives |
+| The same weights, for each of eight strata of the model's output | Chosen. The odds are nearly proportional within a stratum. A row is in one stratum, so a subject's bound and the noise of each value are unchanged, and its label depends only on its own features and the public model |
 
-**Tests.** `tests/learning/test_censoring.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.
+The Gaussian process now covers all strata. Its simplest prior has proportional hazards, and two others let the slope in the log time change with the logit. The sums are taken in rounds 0, 5 and 9. The mean of the last two replaces the first, in which the head ranks nothing.
+`evaluate`, `recalibrate` and adaptation stratify by the version's outputs. A site scores its censored rows when the weights change, and once more with the cycle's final model, so that a restart gives the checks of drift the same rows.
+
+The table has the fitted over the true risk of the interval from 30 to 365 days, before → after, for a logistic model of one feature. Each is the mean of 8 simulations, whose deviation is .02 to .05 for 9,000 subjects at a risk of about .3.
+
+| Subjects, noise | Times | Exponential follow-up of 120 days | 120 days for 80% | 120 days for the sicker half |
+|---|---|---|---|---|
+| 9,000, 2 | Log-normal, risk .32 | 0.80 → 1.02 | 0.80 → 0.99 | 0.46 → 1.04 |
+| | Exponential | 0.94 → 0.98 | 0.95 → 0.99 | 0.73 → 0.98 |
+| | Weibull, k = 0.5 | 0.97 → 0.99 | 0.98 → 0.99 | 0.86 → 1.01 |
+| | Weibull, k = 2 | 0.93 → 0.95 | 0.96 → 0.98 | 0.78 → 0.83 |
+| | Log-normal, risk .04 | 0.81 → 0.75 | 0.83 → 0.86 | 0.22 → 0.34 |
+| 1,500, 2 | Log-normal, risk .32 | 0.85 → 0.97 | 0.79 → 0.96 | 0.49 → 0.83 |
+| 12,000, 10 | Log-normal, risk .32 | 0.78 → 0.97 | 0.78 → 0.95 | 0.45 → 0.97 |
+| | Log-normal, risk .04 | 0.66 → 0.60 | 0.81 → 0.67 | 0.26 → 0.29 |
+| 12,000, 30 | Log-normal, risk .32 | 0.77 → 0.78 | 0.77 → 0.86 | 0.46 → 0.86 |
+| | Weibull, k = 0.5 | 1.07 → 1.13 | 1.00 → 1.13 | 0.85 → 0.99 |
+
+Federations of five sites in process, with "small" and the horizons 60 and 365 days, gave these mean risks:
+
+| Subjects per site | Times and follow-up | True | After |
+|---|---|---|---|
+| 2,000 | Log-normal, exponential | .320 | .304 |
+| 2,000 | Exponential, 120 days for the sicker half | .280 | .264 |
+| 2,000 | Log-normal in four features, 120 days at four sites | .245 | .255 |
+| 400 | The same | .245 | .218 |
+| 2,500, ε = 8 | Log-normal, exponential | .320 | .258 |
+
+**What remains.** With few late events, or under a privacy budget's noise, the prior of a constant hazard outweighs the sums, and a steeply rising hazard is underestimated. Eight strata have eight times the noise variance in their total, so a few such cases are worse than before.
+If no patient of some risk is followed to the horizon, no estimator has data for it.
+
+**Cost.** The sum has 128 values for 16, and needs a pass over a head's sample of subjects in three rounds. A site scores its censored rows four times in a cycle. Without a budget, that is at most 8 times a head sample's subjects, and the others get the weights of all strata together. A fit takes about 10 ms for 2, in each of the 1,000 resamples of `site compare` and `evaluate --by`. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
+
+**Tests.** `tests/learning/test_censoring.py`, `tests/learning/test_censoring_without_proportional_odds.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.

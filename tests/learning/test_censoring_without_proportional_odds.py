@@ -2,18 +2,22 @@
 
 import numpy as np
 import pytest
+from scipy.special import expit, logit, ndtr
 
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.inference.recalibration import fit_offset
+from mtfed.model.losses import create_task_loss
 from mtfed.protocol.learning import TaskSettings
 from mtfed.tasks import create_task_type
-from mtfed.tasks.time_to_event import encode_labels
+from mtfed.tasks.censoring import compute_bin_terms, estimate_survivor_weights, sum_strata
+from mtfed.tasks.time_to_event import decode_labels, encode_labels
 from tests.learning.linear_sites import (
     create_federation,
     create_rows,
     finish_cycle,
 )
-from tests.support.open_bugs import mark_open_bug
+from tests.support.open_bugs import create_open_case
 
 SURVIVAL = TaskSettings(type="time_to_event", horizons_days=(60, 365))
 
@@ -34,13 +38,11 @@ def draw_exponential_days(values, generator):
             draw_log_normal_days,
             lambda values, generator: generator.exponential(120, len(values)),
             id="early_events_at_high_risk",
-            marks=mark_open_bug("all rows share one survivor weight, which needs proportional odds"),
         ),
         pytest.param(
             draw_exponential_days,
             lambda values, generator: np.where(values[:, 0] > 0, 120, 400),
             id="follow_up_by_feature",
-            marks=mark_open_bug("the pooled hazard falls where the rows with a high risk are censored"),
         ),
     ],
 )
@@ -59,3 +61,43 @@ def test_the_mean_risk_is_the_true_one(tmp_path, draw_days, draw_follow_up):
     assert create_task_type(SURVIVAL).convert_outputs(outputs)[:, 1].mean() == pytest.approx(
         expected, rel=0.12
     )
+
+
+def draw_exact_outputs(count, generator):
+    """Return the labels of a site with a short follow-up, and the true logits of both intervals."""
+    values = generator.normal(size=(count, 1))
+    days, ends = draw_log_normal_days(values, generator), generator.exponential(120, count)
+    survivals = ndtr((np.log(600 / np.array([60, 365])) - 0.9 * values) / 0.6)
+    hazards = np.column_stack([1 - survivals[:, 0], 1 - survivals[:, 1] / survivals[:, 0]])
+    return encode_labels(np.minimum(days, ends), days <= ends), logit(hazards.clip(1e-6, 1 - 1e-6))
+
+
+def compute_refitted_ratio(outputs, interval_labels):
+    """Return the second interval's mean hazard after a fit to `interval_labels`, over the true one."""
+    rows, task_loss = ~np.isnan(interval_labels), create_task_loss(TaskSettings(type="binary"))
+    offset = fit_offset(task_loss, outputs[rows, 1], interval_labels[rows])
+    return expit(outputs[:, 1] + offset).mean() / expit(outputs[:, 1]).mean()
+
+
+def test_a_recalibration_keeps_a_correct_model():
+    labels, outputs = draw_exact_outputs(50_000, np.random.default_rng(0))
+    interval_labels = create_task_type(SURVIVAL).split_scored_labels(labels, outputs)[1]
+    assert compute_refitted_ratio(outputs, interval_labels) == pytest.approx(1, abs=0.04)
+
+
+@pytest.mark.parametrize(
+    "noise_scale",
+    [3, create_open_case(100, reason="the prior of a constant hazard outweighs the noisy sums")],
+)
+def test_noisy_sums_give_the_true_risk(noise_scale):
+    generator, task_type = np.random.default_rng(0), create_task_type(SURVIVAL)
+    labels, outputs = draw_exact_outputs(12_000, generator)
+    rows = ~np.isnan(interval_labels := task_type.list_interval_labels(labels)[1])
+    sums = sum_strata(compute_bin_terms(*decode_labels(interval_labels[rows])), outputs[rows, 1])
+    weights = estimate_survivor_weights(
+        generator.normal(sums, noise_scale), start_days=60, end_days=365, noise_scale=noise_scale
+    )
+    columns = task_type.split_shared_labels(
+        labels, outputs, [None, weights], lambda rows: generator.random(len(rows))
+    )
+    assert compute_refitted_ratio(outputs, columns[1]) == pytest.approx(1, abs=0.08)

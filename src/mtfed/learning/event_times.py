@@ -12,8 +12,9 @@ from mtfed.protocol.outputs import get_output_index, get_task_name
 from mtfed.tasks.censoring import TERM_BOUND, TERM_COUNT, estimate_survivor_weights
 
 FIELD_NAME = "event_times"
-_MEASURED_ROUND_INDEXES = (0, 3, 7)
-"""Of a cycle's training rounds. One outage then hides no site, and the repeats reveal little more."""
+_MEASURED_ROUND_INDEXES = (0, 5, 9)
+"""Of a cycle's training rounds. The later two have a head that can rank the rows, and their mean replaces the
+first. One outage then hides no site, and the repeats reveal little more."""
 _WEIGHT_DIGIT_COUNT = 4
 
 
@@ -28,13 +29,17 @@ def request_event_times(directive: Directive, context: PlanningContext) -> Direc
 
 
 def record_event_times(state: TaskState, sealed: SealedRound, output: str) -> TaskState:
-    """Return `state` with the mean of the cycle's sums so far, and the weights that follow from it."""
+    """Return `state` with the weights of the sums so far, and with those sums if a later round adds more."""
     plan, task = sealed.plan, get_task_name(output)
     directive, horizons = get_directive(plan), plan.settings.tasks[task].horizons_days
     if not horizons or FIELD_NAME not in directive.extra_fields.get(task, {}):
         return state
+    cycle_version = directive.cycle.base_version
+    is_averaged = (
+        _MEASURED_ROUND_INDEXES[1] <= plan.base_version - cycle_version < _MEASURED_ROUND_INDEXES[-1]
+    )
     sums, round_count = sealed.sums.records[output][FIELD_NAME], 1
-    if (previous := state.event_times) and previous.cycle_version == directive.cycle.base_version:
+    if (previous := state.event_times) and previous.sums and previous.cycle_version == cycle_version:
         round_count += previous.round_count
         sums = previous.sums + (sums - np.array(previous.sums)) / round_count
     index = get_output_index(output) if len(horizons) > 1 else 0
@@ -45,9 +50,9 @@ def record_event_times(state: TaskState, sealed: SealedRound, output: str) -> Ta
         noise_scale=TERM_BOUND * compute_noise_ratio(plan, task, sealed.task_sites[task]) / round_count**0.5,
     )
     event_times = EventTimes(
-        cycle_version=directive.cycle.base_version,
+        cycle_version=cycle_version,
         round_count=round_count,
-        sums=tuple(sums.tolist()),
+        sums=tuple(sums.tolist()) if is_averaged else (),
         survivor_weights=tuple(round(weight, _WEIGHT_DIGIT_COUNT) for weight in weights),
     )
     return replace(state, event_times=event_times)

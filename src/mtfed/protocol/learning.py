@@ -18,9 +18,9 @@ ExtraFields = dict[Name, dict[Name, Annotated[int, Meta(ge=1, le=10**7)]]]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
 Horizon = Annotated[float, Meta(ge=0.01, le=10_000)]
 EVENT_TIME_BIN_COUNT = 8
-SurvivorWeights = Annotated[
-    tuple[Fraction, ...], Meta(min_length=EVENT_TIME_BIN_COUNT + 1, max_length=EVENT_TIME_BIN_COUNT + 1)
-]
+RISK_STRATUM_COUNT = 8
+_WEIGHT_COUNT = (RISK_STRATUM_COUNT + 1) * (EVENT_TIME_BIN_COUNT + 1)
+SurvivorWeights = Annotated[tuple[Fraction, ...], Meta(min_length=_WEIGHT_COUNT, max_length=_WEIGHT_COUNT)]
 """See `mtfed.tasks.censoring`."""
 
 MAXIMUM_BATCH_FACTOR = 8
@@ -130,7 +130,7 @@ class EventTimes(Struct, frozen=True, kw_only=True):
     cycle_version: Count
     round_count: PositiveCount
     sums: tuple[Finite, ...]
-    """The mean over that many rounds of the cycle."""
+    """The mean over that many rounds of the cycle. Empty unless a later round adds to it."""
     survivor_weights: SurvivorWeights
 
 

@@ -87,10 +87,18 @@ class TaskType(ABC):
         """Return each output's labels, with NaN for a row that has none."""
         return [labels]
 
+    def split_scored_labels(self, labels: Labels, outputs: Values | None) -> list[Labels]:
+        """Like `split_labels`, where a row's `outputs`, unless NaN, may decide whether it counts."""
+        return self.split_labels(labels)
+
     def split_shared_labels(
-        self, labels: Labels, survivor_weights: Sequence[SurvivorWeights | None], draw_uniform: DrawFunction
+        self,
+        labels: Labels,
+        outputs: Values | None,
+        survivor_weights: Sequence[SurvivorWeights | None],
+        draw_uniform: DrawFunction,
     ) -> list[Labels]:
-        """Like `split_labels`, where a row's result depends on no other row."""
+        """Like `split_scored_labels`, where a row's result depends on no other row."""
         return self.split_labels(labels)
 
     def list_interval_labels(self, labels: Labels) -> list[Labels]:

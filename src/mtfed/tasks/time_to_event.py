@@ -19,6 +19,8 @@ from mtfed.tasks.censoring import (
     CONSTANT_HAZARD_WEIGHTS,
     compute_bin_terms,
     estimate_survivor_weights,
+    interpolate_weights,
+    sum_strata,
 )
 from mtfed.tasks.metrics import Values, compute_concordance
 from mtfed.tasks.several_outputs import BINARY_TASK, SeveralOutputsTask, average_metrics
@@ -42,13 +44,16 @@ def decode_labels(labels: Values) -> tuple[Doubles, NDArray[np.bool_]]:
 
 
 def _draw_survivors(
-    interval_labels: Labels, survivor_weights: SurvivorWeights | None, draw_uniform: DrawFunction
+    interval_labels: Labels,
+    logits: Values,
+    survivor_weights: SurvivorWeights | None,
+    draw_uniform: DrawFunction,
 ) -> Labels:
     """Return 1 for an event, and 0 for another row with the probability of its survivor weight."""
     positions, is_event = decode_labels(interval_labels)
     labels = np.where(np.isnan(positions), np.float32("nan"), is_event.astype(np.float32))
     rows = np.flatnonzero(~is_event & (positions < 1))
-    weights = np.interp(positions[rows], BIN_EDGES, survivor_weights or CONSTANT_HAZARD_WEIGHTS)
+    weights = interpolate_weights(survivor_weights or CONSTANT_HAZARD_WEIGHTS, positions[rows], logits[rows])
     labels[rows[draw_uniform(rows) >= weights]] = np.nan
     return labels
 
@@ -87,26 +92,45 @@ class TimeToEventTask(SeveralOutputsTask):
         return (1 / self.output_count,) * self.output_count
 
     def split_labels(self, labels: Labels) -> list[Labels]:
+        return self.split_scored_labels(labels, None)
+
+    def split_scored_labels(self, labels: Labels, outputs: Values | None) -> list[Labels]:
         """The survivor weights are those of `labels`. An interval whose end they do not show has no label."""
         columns = []
-        for (start, end), interval_labels in zip(
-            itertools.pairwise([0, *self.horizons]), self.list_interval_labels(labels), strict=True
+        for (start, end), interval_labels, logits in zip(
+            itertools.pairwise([0, *self.horizons]),
+            self.list_interval_labels(labels),
+            self._list_logits(outputs, len(labels)),
+            strict=True,
         ):
-            positions, is_event = decode_labels(interval_labels[~np.isnan(interval_labels)])
-            weights = None
+            has_entered, weights = ~np.isnan(interval_labels), None
+            positions, is_event = decode_labels(interval_labels[has_entered])
             if (positions[~is_event] < 1).any():
                 if positions.max() <= BIN_EDGES[-2]:
                     interval_labels[:] = np.nan
-                sums = compute_bin_terms(positions, is_event).sum(0)
+                terms, is_scored = compute_bin_terms(positions, is_event), ~np.isnan(logits[has_entered])
+                sums = terms.sum(0)
+                if is_scored.any():
+                    sums = sum_strata(terms[is_scored], logits[has_entered][is_scored])
                 weights = estimate_survivor_weights(sums, start_days=start, end_days=end)
-            columns.append(_draw_survivors(interval_labels, weights, lambda rows: rows * _GOLDEN_RATIO % 1))
+            columns.append(
+                _draw_survivors(interval_labels, logits, weights, lambda rows: rows * _GOLDEN_RATIO % 1)
+            )
         return columns
 
     def split_shared_labels(
-        self, labels: Labels, survivor_weights: Sequence[SurvivorWeights | None], draw_uniform: DrawFunction
+        self,
+        labels: Labels,
+        outputs: Values | None,
+        survivor_weights: Sequence[SurvivorWeights | None],
+        draw_uniform: DrawFunction,
     ) -> list[Labels]:
-        pairs = zip(self.list_interval_labels(labels), survivor_weights, strict=True)
-        return [_draw_survivors(interval_labels, weights, draw_uniform) for interval_labels, weights in pairs]
+        columns = self.list_interval_labels(labels), self._list_logits(outputs, len(labels)), survivor_weights
+        return [_draw_survivors(*column, draw_uniform) for column in zip(*columns, strict=True)]
+
+    def _list_logits(self, outputs: Values | None, row_count: int) -> list[Values]:
+        shape = row_count, self.output_count
+        return list((np.broadcast_to(np.nan, shape) if outputs is None else outputs.reshape(shape)).T)
 
     def list_interval_labels(self, labels: Labels) -> list[Labels]:
         """A row that outlasts an interval is censored at 1, and one that does not enter it has NaN."""
@@ -140,7 +164,7 @@ class TimeToEventTask(SeveralOutputsTask):
         """
         (durations, is_observed), risks = decode_labels(labels), self.convert_outputs(outputs)
         metrics = average_metrics(
-            self._compute_probabilities(outputs), self.split_labels(labels.astype(np.float32))
+            self._compute_probabilities(outputs), self.split_scored_labels(labels.astype(np.float32), outputs)
         )
         is_observed = is_observed & (durations <= self.horizons[-1])
         return replace(metrics, auroc=compute_concordance(risks.mean(1), durations, is_observed))

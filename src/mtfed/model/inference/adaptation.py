@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.linalg import vector_norm
 
-from mtfed.codec import Model, split_head
+from mtfed.codec import Model, Vector, split_head
 from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features.subject_index import Rows, hash_integers, merge_indexes
@@ -27,7 +27,7 @@ from mtfed.data.labels.scale import find_misscaled_tasks
 from mtfed.model.encoders.batches import Batch
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
-from mtfed.model.evaluation import limit_thread_count, map_batches
+from mtfed.model.evaluation import compute_outputs, limit_thread_count, map_batches
 from mtfed.model.inference.export import Export, shift_head
 from mtfed.model.inference.recalibration import select_trained_heads
 from mtfed.model.linear_path import compute_path_outputs, filter_features
@@ -85,7 +85,7 @@ def adapt_export(
     misscaled_tasks = find_misscaled_tasks(dataset.training, tasks)
     for name, message in misscaled_tasks.items():
         warnings.warn(f"task {name} is not adapted: {message}", stacklevel=2)
-    dataset = SiteDataset(split_labels(dataset.training, tasks), split_labels(dataset.validation, tasks))
+    dataset = _split_dataset(encoder, export, dataset)
     names = [
         name for name in select_trained_heads(model, dataset) if get_task_name(name) not in misscaled_tasks
     ]
@@ -126,6 +126,18 @@ def adapt_export(
                 mean_prediction=float(task_loss.task_type.convert_outputs(outputs.numpy()).mean()),
             )
     return export
+
+
+def _split_dataset(encoder: Encoder, export: Export, dataset: SiteDataset) -> SiteDataset:
+    """Return the labels by output. A censored row's weight depends on the version's output for that row."""
+    tasks, parts = export.manifest.settings.tasks, (dataset.training, dataset.validation)
+    outputs: list[dict[str, Vector]] = [{}, {}]
+    for name in dataset.training.labels:
+        if name in export.model.heads and name in tasks and (horizons := tasks[name].horizons_days):
+            for part, rows, values in zip(parts, _sample_rows(dataset, name), outputs, strict=True):
+                values[name] = np.full((part.row_count, len(horizons)), np.nan, np.float32)
+                values[name][rows] = compute_outputs(encoder, export.model, [name], part.features, rows=rows)
+    return SiteDataset(split_labels(parts[0], tasks, outputs[0]), split_labels(parts[1], tasks, outputs[1]))
 
 
 def _sample_rows(dataset: SiteDataset, name: str) -> tuple[Rows, Rows]:

@@ -40,7 +40,7 @@ def shift_heads(
         names, columns = list_output_names(task, task_type.output_count), np.atleast_2d(all_outputs.T)
         offsets, means = {}, {}
         for index, (name, column, all_labels) in enumerate(
-            zip(names, columns, task_type.split_labels(dataset.labels[task]), strict=True)
+            zip(names, columns, task_type.split_scored_labels(dataset.labels[task], all_outputs), strict=True)
         ):
             rows = is_usable & ~np.isnan(all_labels)
             outputs, labels, subject_ids = column[rows], all_labels[rows], dataset.subject_ids[rows]

@@ -5,13 +5,13 @@ noise.
 """
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from mtfed.codec import Model
+from mtfed.codec import Model, Vector
 from mtfed.codec.outputs import split_model
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.labels.outputs import split_shared_labels
@@ -44,14 +44,17 @@ class OutputSplitter:
         survivor_weights: Mapping[str, SurvivorWeights] = {},
         *,
         minimum_survivor_count: int = 0,
+        score_rows: Callable[[Dataset], Mapping[str, Vector]] = lambda _: {},
     ) -> SiteDataset:
         """Split under `survivor_weights`, except those that leave fewer survivors than were admitted.
 
-        The admission counts up to `minimum_survivor_count` subjects, without any weights.
+        The admission counts up to `minimum_survivor_count` subjects, without any weights. `score_rows`
+        returns the outputs that select each row's weight.
         """
+        outputs = score_rows(dataset.training)
         if survivor_weights and minimum_survivor_count:
             admitted, weighted = (
-                split_shared_labels(dataset.training, self._tasks, weights)
+                split_shared_labels(dataset.training, self._tasks, weights, outputs)
                 for weights in ({}, survivor_weights)
             )
             survivor_weights = {
@@ -63,8 +66,10 @@ class OutputSplitter:
             }
         return dataclasses.replace(
             dataset,
-            training=split_shared_labels(dataset.training, self._tasks, survivor_weights),
-            validation=split_shared_labels(dataset.validation, self._tasks, survivor_weights),
+            training=split_shared_labels(dataset.training, self._tasks, survivor_weights, outputs),
+            validation=split_shared_labels(
+                dataset.validation, self._tasks, survivor_weights, score_rows(dataset.validation)
+            ),
         )
 
     def list_interval_labels(self, dataset: Dataset) -> dict[str, Labels]:

@@ -22,7 +22,7 @@ from mtfed.data.labels.outputs import list_shared_labels
 from mtfed.data.meds.directory import HELD_OUT_SPLIT
 from mtfed.data.rules.records import SiteRules
 from mtfed.model.encoders.encoder import load_encoder
-from mtfed.model.evaluation import compute_outputs
+from mtfed.model.evaluation import compute_outputs, split_columns
 from mtfed.model.inference.recalibration import count_minority_subjects
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.protocol.errors import DataError, DataWarning, UnavailableError
@@ -199,13 +199,16 @@ class SiteEvaluator:
         )
         if not np.isfinite(all_outputs).all():
             raise DataError("the version's output is NaN or infinite for a row")
-        columns, protected_tasks, counts = iter(all_outputs.T), trainer.list_protected_tasks(assignment), {}
+        task_outputs = split_columns(all_outputs, model, tasks)
+        protected_tasks, counts = trainer.list_protected_tasks(assignment), {}
         unlabelled = np.full(dataset.row_count, np.nan, np.float32)
         dataset = replace(dataset, labels={name: dataset.labels.get(name, unlabelled) for name in tasks})
         for name, task in tasks.items():
             output_type = create_task_type(create_task_type(task).output_settings)
-            labels = list_shared_labels(dataset, name, task, assignment.directive.survivor_weights)
-            for index, (output_labels, outputs) in enumerate(zip(labels, columns, strict=False)):
+            weights = assignment.directive.survivor_weights
+            labels = list_shared_labels(dataset, name, task, weights, task_outputs[name])
+            columns = np.atleast_2d(task_outputs[name].T)
+            for index, (output_labels, outputs) in enumerate(zip(labels, columns, strict=True)):
                 # Under a budget, a test of the counts would be a release.
                 if trainer.data.ledger is not None or _has_enough_subjects(
                     output_type,

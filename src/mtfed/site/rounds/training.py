@@ -51,7 +51,7 @@ class SiteTrainer:
         self.definition = definition
         self.data = data
         self._is_encoder_checked = False
-        self._survivor_weights: Mapping[str, SurvivorWeights] = {}
+        self._split_inputs: tuple[Mapping[str, SurvivorWeights], str | None] = ({}, None)
         self._label_counts = data.label_counts
         self._subject_counts = data.label_counts | data.admission.noisy_counts
         with translate_errors(DeclineReason.POLICY):
@@ -120,7 +120,7 @@ class SiteTrainer:
             assignment, directive=self._splitter.split_directive(assignment.directive)
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
-            self._apply_survivor_weights(assignment.directive.survivor_weights)
+            self._apply_survivor_weights(base.trained, assignment, report_progress)
             withheld_tasks = self.label_checker.check_labels(
                 split_model(base.in_force),
                 output_assignment,
@@ -191,16 +191,35 @@ class SiteTrainer:
             self.label_checker.add_votes(output_assignment, result.tasks)
             return clip_result(self._splitter.join_result(result))
 
-    def _apply_survivor_weights(self, weights: Mapping[str, SurvivorWeights]) -> None:
-        """Under a privacy budget, a test of the resulting counts would be a release."""
-        if weights == self._survivor_weights:
+    def _apply_survivor_weights(
+        self, model: Model, assignment: Assignment, report_progress: Callable[[], None]
+    ) -> None:
+        """Select the censored rows again for new weights, and for the model with which a cycle ends.
+
+        The checks of drift compare that model's losses, so a restart must give them the same rows.
+        """
+        from mtfed.model.training.event_time_terms import score_censored_rows
+
+        weights, encoder = assignment.directive.survivor_weights, self._trainer.encoder
+        inputs = (
+            weights,
+            assignment.base_model_hash if weights and assignment.directive.checks_revisions else None,
+        )
+        if inputs == self._split_inputs:
             return
         minimum = max(self.configuration.policy.minimum_subject_count, MAXIMUM_CLASS_COUNT)
-        dataset = self._splitter.split_dataset(
-            self.data.dataset, weights, minimum_survivor_count=0 if self.data.ledger else minimum
-        )
+        has_budget = self.data.ledger is not None  # A test of the resulting counts would then be a release.
+        with encoder.report_batches(report_progress):
+            dataset = self._splitter.split_dataset(
+                self.data.dataset,
+                weights,
+                minimum_survivor_count=0 if has_budget else minimum,
+                score_rows=functools.partial(
+                    score_censored_rows, encoder, model, self.data.tasks, has_budget=has_budget
+                ),
+            )
         self._trainer.set_dataset(dataset)
-        self.label_checker.dataset, self._survivor_weights = dataset.training, weights
+        self.label_checker.dataset, self._split_inputs = dataset.training, inputs
 
     def list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
