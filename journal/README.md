@@ -154,6 +154,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An added code changed predictions that `admin apply` called preserved](added-code-took-events.md)
 - [A weak task hardly learned the codes that a migration added](added-codes-not-learned.md)
 - [Adding the diagnosis 38.9 deleted 038.9](added-diagnosis-deleted-another.md)
+- [An added modifier took the events of a category](added-modifier-took-categories.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
 - [Two guesses overruled `--changed-results add`](answer-overruled-by-guesses.md)
@@ -187,6 +188,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
 - [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
 - [A cancelled migration stayed on disk](cancelled-migration-stayed.md)
+- [The model card had false errors for a regression at the default `mean` and `std`](card-clipped-errors.md)
+- [The model card stated an imprecise AUROC without a warning](card-false-precision.md)
+- [A tagged version lost its evaluation after 64 later ones](card-lost-evaluation.md)
+- [The model card omitted the rows of frequent patients](card-omitted-frequent-patients.md)
 - [A majority never became ready, because it waited for an expired blob](catch-up-waited-for-an-expired-blob.md)
 - [A non-reactive pupil stopped a site](category-taken-for-a-negative.md)
 - [Censoring within an interval biased the risks](censored-intervals.md)
@@ -488,6 +493,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A few dates at 00:00 hid among other subjects' results](stray-dates.md)
 - [One 9 made `yes` and `no` the same event](stray-number-in-a-flag.md)
 - [A predictable task with many codes ended worse than a constant](strong-outcome-memorized.md)
+- [`evaluate --by` put rows into the wrong group](subgroups-of-text-results.md)
 - [A summer date in UTC was known from its start](summer-dates-in-utc.md)
 - [One subject moved some sums by more than their noise covered](sums-beyond-their-noise.md)
 - [`10⁵` was imported as 105](superscript-read-as-a-digit.md)

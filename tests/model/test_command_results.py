@@ -19,10 +19,6 @@ from tests.support.exports import create_patients
 from tests.support.models import LACTATE, MIXED_TASKS, write_cohort, write_mixed_cohort
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
-
-
 def test_a_site_leaves_out_durations_that_are_stated_in_hours(mixed_export, tmp_path):
     directory = write_mixed_cohort(tmp_path, create_patients(100))
     path = directory / "labels/discharge/0.parquet"
@@ -64,11 +60,16 @@ def test_a_confirmed_output_survives_a_power_loss(trained_exports, tmp_path, mon
     assert flushed == expected
 
 
-@mark_known_issue("Grouping pools a code with its second codes, and keeps only one kind of result")
 @pytest.mark.parametrize(
-    ("argument", "texts"), [("BP=140", ["160/90", "120/80"]), ("DIABETES", ["1", "0", "yes", "no"])]
+    ("argument", "texts", "expected"),
+    [
+        ("BP=140", ["160/90", "120/80"], ["under 140", "from 140"]),
+        ("DIABETES", ["1", "0", "yes", "no"], ["0", "1"]),
+        ("TITER=10", ["40", "negative", "<5", "hemolyzed"], ["under 10", "from 10", "HEMOLYZED", "NEGATIVE"]),
+        ("WARD", ["east", "west"], ["EAST", "WEST"]),
+    ],
 )
-def test_each_row_is_in_the_group_of_its_result(trained_exports, tmp_path, argument, texts):
+def test_each_row_is_in_the_group_of_its_result(trained_exports, tmp_path, argument, texts, expected):
     directory = write_cohort(tmp_path / "meds", patients := create_patients(40))
     lines = [
         f"{patient.identifier},{patient.stays[0].start + timedelta(minutes=1)},{argument.partition('=')[0]},"
@@ -81,7 +82,8 @@ def test_each_row_is_in_the_group_of_its_result(trained_exports, tmp_path, argum
     invoke_successfully("data", "import", path, "--append", "--output-directory", directory)
     result = invoke_successfully("evaluate", trained_exports[0], directory, "--by", argument, "--json")
     groups = json.loads(result.stdout)["subgroups"][argument]["death"]
-    assert "unknown" not in groups and len(groups) > 1
+    counts = [(name, group["subject_count"]) for name, group in groups.items()]
+    assert counts == [(name, len(patients) // len(expected)) for name in expected]
 
 
 def predict_recalibrated(export, tmp_path, task, **cohort_options):

@@ -3,12 +3,9 @@
 import pytest
 
 from mtfed.admin.evaluation import evaluate_version, read_model_card
-from tests.support.open_bugs import create_open_case
 
 
-@pytest.mark.parametrize(
-    "last_version", [2, create_open_case(3, reason="the index drops its oldest entry, tagged or not")]
-)
+@pytest.mark.parametrize("last_version", [2, 3])
 async def test_evaluations_of_a_moving_tag_do_not_drop_that_of_another_tag(
     start_federation, monkeypatch, last_version
 ):

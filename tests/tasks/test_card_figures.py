@@ -8,7 +8,7 @@ from mtfed.reporting.card_page import list_warnings
 from mtfed.reporting.model_card import ModelCard, TaskCard
 from mtfed.tasks import create_task_type
 from mtfed.tasks.score_counts import PART_VARIANCE
-from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
+from tests.support.open_bugs import check_setup
 from tests.support.validation import BINARY, draw_rows
 from tests.tasks.test_score_counts import estimate_from_rows
 
@@ -33,9 +33,7 @@ def draw_small_sample(positive_count, negative_count, separation, seed):
     return outputs, labels, np.arange(len(labels))
 
 
-@pytest.mark.parametrize(
-    "row_count", [1, create_open_case(30, reason="a stratum with few subjects is dropped with all its rows")]
-)
+@pytest.mark.parametrize("row_count", [1, 30])
 def test_the_prevalence_includes_the_rows_of_frequent_patients(row_count):
     hit_count = 0
     for seed in range(10):
@@ -48,10 +46,7 @@ def test_the_prevalence_includes_the_rows_of_frequent_patients(row_count):
     assert hit_count >= 8
 
 
-@pytest.mark.parametrize(
-    "scaling",
-    [{"mean": 12, "std": 2}, create_open_case({}, reason="label and prediction are both clipped to 5")],
-)
+@pytest.mark.parametrize("scaling", [{"mean": 12, "std": 2}, {}])
 def test_the_error_of_a_regression_is_right_with_any_mean_and_std(scaling):
     task, generator = TaskSettings(type="regression", **scaling), np.random.default_rng(0)
     predictions = generator.normal(12, 1.2, 3600).astype(np.float32)
@@ -61,7 +56,6 @@ def test_the_error_of_a_regression_is_right_with_any_mean_and_std(scaling):
     assert is_covered_or_withheld(result, "mean_absolute_error", np.abs(predictions - labels).mean())
 
 
-@mark_open_bug("the interval's width is tested after it has been clipped at 1")
 def test_a_high_auroc_with_a_margin_over_a_quarter_has_a_warning():
     results = [
         estimate_from_rows(BINARY, draw_small_sample(28, 141, 1.7, seed), variance=VARIANCE, seed=seed)
@@ -72,7 +66,6 @@ def test_a_high_auroc_with_a_margin_over_a_quarter_has_a_warning():
     assert [result.metrics["auroc"] for result in imprecise if not list_card_warnings(result)] == []
 
 
-@mark_open_bug("all bins of a small sample are merged, which gives 0.5 in every replicate")
 def test_a_small_sample_never_has_an_auroc_of_exactly_one_half_without_a_warning():
     false_estimates = []
     for seed in range(60):
@@ -84,3 +77,45 @@ def test_a_small_sample_never_has_an_auroc_of_exactly_one_half_without_a_warning
             auroc = result.metrics["auroc"]
             false_estimates += [auroc] * (auroc.upper - auroc.lower < 0.01)
     assert false_estimates == []
+
+
+def draw_regression(name, seed):
+    """Return the predictions and the labels."""
+    generator = np.random.default_rng(seed)
+    signal, noise = generator.normal(size=(2, 30_000))
+    if name == "long_tail":
+        return np.exp(0.5 * signal + 0.5), np.exp(0.5 * signal + noise)
+    mean, std = {"potassium": (4.1, 0.2), "fraction": (0.004, 0.001), "glucose": (130, 40)}[name]
+    return mean + 0.6 * std * signal, mean + std * (0.6 * signal + 0.8 * noise)
+
+
+@pytest.mark.parametrize(
+    ("name", "scaling", "omission"),
+    [
+        ("long_tail", {"mean": 1.9, "std": 2.9}, None),
+        ("glucose", {"mean": 130, "std": 40}, None),
+        ("glucose", {}, "scale"),
+        ("potassium", {}, "scale"),
+        ("fraction", {}, "scale"),
+    ],
+)
+def test_each_figure_of_a_regression_is_covered_or_withheld_for_its_scale(name, scaling, omission):
+    task, (predictions, labels) = TaskSettings(type="regression", **scaling), draw_regression(name, 0)
+    rows = (predictions - task.mean) / task.std, labels, np.arange(len(labels))
+    result, errors = estimate_from_rows(task, rows, variance=VARIANCE), predictions - labels
+    assert (result.omission, "r2" in result.metrics) == (omission, omission is None)
+    assert ["mean and std" in text for text in list_card_warnings(result)] == [True] * bool(omission)
+    assert is_covered_or_withheld(result, "r2", 1 - np.square(errors).mean() / labels.var())
+    assert is_covered_or_withheld(result, "mean_absolute_error", np.abs(errors).mean())
+    assert is_covered_or_withheld(result, "mean_error", errors.mean())
+
+
+@pytest.mark.parametrize("factor", [0.01, 0.05, 0.2])
+def test_predictions_in_a_few_bins_give_no_false_auroc(factor):
+    outputs, labels, subject_ids = draw_rows(BINARY, 50_000, seed=0)
+    outputs = factor * (outputs + 2.5) - 2.3
+    result = estimate_from_rows(BINARY, (outputs, labels, subject_ids), variance=VARIANCE)
+    assert is_covered_or_withheld(
+        result, "auroc", create_task_type(BINARY).compute_metrics(outputs, labels).auroc
+    )
+    assert "auroc" in result.metrics or "too similar" in list_card_warnings(result)[0]

@@ -6,7 +6,7 @@ import pytest
 from mtfed.reporting.count_metrics import estimate_metrics
 from mtfed.site.rounds.evaluation import draw_noise
 from mtfed.tasks import create_task_type
-from mtfed.tasks.score_counts import PART_VARIANCE, count_rows, summarize_counts
+from mtfed.tasks.score_counts import COUNTS_SHAPE, PART_VARIANCE, count_rows, summarize_counts
 from tests.support.validation import BINARY, REGRESSION, draw_rows
 
 
@@ -31,7 +31,9 @@ def test_one_subject_adds_a_norm_of_at_most_1_to_each_histogram(task, row_count,
     outputs = 20 - spread * generator.exponential(size=row_count)
     labels = generator.integers(2, size=row_count).astype(np.float32)
     counts = count_rows(create_task_type(task), outputs, labels, np.zeros(row_count, np.int64))
-    assert 0 < np.linalg.norm(counts, axis=(1, 2)).max() <= 1 + 1e-12
+    parts = np.split(counts, np.array([1, 2]) * np.prod(COUNTS_SHAPE[1:]))
+    assert 0 < max(map(np.linalg.norm, parts)) <= 1 + 1e-12
+    assert np.linalg.norm(counts) <= np.sqrt(2) + 1e-12
 
 
 @pytest.mark.parametrize("task", [BINARY, REGRESSION])

@@ -11,7 +11,7 @@ from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.evaluation import MAXIMUM_REFUSAL_COUNT
 from mtfed.reporting.card_page import format_card_document
-from mtfed.reporting.model_card import ModelCard, create_model_card
+from mtfed.reporting.model_card import ModelCard, create_model_card, find_evaluation_version
 from mtfed.storage.files import write_atomically
 
 _POLL_SECONDS = 1.0
@@ -22,7 +22,7 @@ async def read_model_card(archive: Archive, version: int | None) -> ModelCard:
     """Return the card of `version` (None: the latest), from verified manifests."""
     latest = await archive.get_manifest()
     manifest = latest if version is None else await archive.get_manifest(version)
-    evaluation_version = latest.evaluation_index.manifest_versions.get(manifest.version)
+    evaluation_version = await find_evaluation_version(latest, manifest.version, archive.get_manifest)
     evaluation_manifest = (
         None if evaluation_version is None else await archive.get_manifest(evaluation_version)
     )

@@ -35,10 +35,13 @@ def evaluate_tag(
     """Score a tagged version on the held_out subjects of all sites, which send only noisy counts."""
     from mtfed.admin.evaluation import evaluate_version, read_model_card
     from mtfed.reporting.card_page import SUMMARY_HEADINGS, list_summary_rows, list_warnings
+    from mtfed.reporting.model_card import find_evaluation_version
 
     async def fetch_card(client: "AdminClient") -> "ModelCard":
         version = await client.get_tagged_version(tag)
-        if refreshes or version not in (await client.get_manifest()).evaluation_index.manifest_versions:
+        if refreshes or not await find_evaluation_version(
+            await client.get_manifest(), version, client.get_manifest
+        ):
             create_console(stderr=True).print(
                 "Waiting for the next round. An interruption does not cancel it."
             )

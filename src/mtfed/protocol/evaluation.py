@@ -10,7 +10,7 @@ BIN_COUNT: Final = 64
 MAXIMUM_REFUSAL_COUNT: Final = 2
 """A request fails once this many rounds that had it were refused."""
 MAXIMUM_INDEX_LENGTH: Final = 64
-"""Twice the number of tags."""
+"""Earlier entries are in the index of the oldest entry's manifest."""
 
 
 class EvaluationRequest(Struct, frozen=True, kw_only=True):

@@ -21,7 +21,12 @@ SUMMARY_HEADINGS = (
 STYLE_SHEET = (resources.files(__package__) / "card.css").read_text(encoding="utf-8")
 
 _SUMMARY_METRICS = (("auroc", "r2"), ("auprc", "mean_absolute_error"), ("prevalence", "mean_error"))
-_WIDEST_USEFUL_INTERVAL = 0.4
+_LARGEST_USEFUL_MARGIN = 0.2
+_OMISSION_WARNINGS = {
+    "scale": "its labels are far from the task's mean and std, so the counts cannot give all of its metrics; "
+    "run mtfed evaluate at a site, or add a task with the labels' mean and std",
+    "equal_predictions": "its predictions are too similar for the counts to give an AUROC",
+}
 _HEAD_WARNINGS = {
     "stale": "its head missed its quorum, or was fitted to another encoder, definition or set of sites",
     "no_evidence": "its head predicts the mean for every patient",
@@ -30,7 +35,9 @@ _HEAD_WARNINGS = {
 _METHOD = (
     "The sites scored their held_out subjects with the federation's heads, without any site's adaptation, "
     "and sent only noisy counts. Each 95% interval allows for that noise and for the sampling of subjects. "
-    f"A regression's labels, predictions and errors are clipped at {VALUE_LIMIT:g} standard deviations. "
+    f"A regression's labels, predictions and errors are clipped at {VALUE_LIMIT:g} standard deviations, "
+    "and an interval allows for labels beyond that. Rows of fewer than about ten subjects who have far more "
+    "than the others are left out. "
     "The figures describe the sites together, so a hospital should also check its own patients and their "
     "subgroups, with mtfed evaluate --by."
 )
@@ -61,7 +68,7 @@ def list_summary_rows(card: ModelCard) -> list[list[str]]:
                     output,
                     task.state,
                     sites,
-                    row_count if result.metrics else "-",
+                    row_count if result.metrics or result.omission else "-",
                     *map(format_estimate, estimates),
                 ]
             )
@@ -84,14 +91,19 @@ def _list_problems(task: TaskCard) -> list[str]:
             f"{task.pending_site_count} of its sites still lacked the version or the time to score it; "
             "they continue with --refresh"
         )
+    omissions = {result.omission for result in task.held_out.values()}
+    problems += [text for omission, text in _OMISSION_WARNINGS.items() if omission in omissions]
     if not task.held_out and task.changed_version:
         problems.append("it missed its quorum in the round of the evaluation; repeat with --refresh")
     elif task.held_out and not any(result.site_count for result in task.held_out.values()):
         problems.append("no site has sent counts, which needs held_out labels and the site's consent")
-    elif not all(result.metrics for result in task.held_out.values()):
-        problems.append("the held-out subjects, or those of a class, are too few to tell from the noise")
+    elif not all(result.metrics or result.omission for result in task.held_out.values()):
+        problems.append(
+            "the held-out subjects, those of a class, or those with the most rows are too few to tell from "
+            "the noise"
+        )
     elif any(
-        item.upper - item.lower > _WIDEST_USEFUL_INTERVAL
+        max(item.upper - item.value, item.value - item.lower) > _LARGEST_USEFUL_MARGIN
         for result in task.held_out.values()
         for name, item in result.metrics.items()
         if name in ("auroc", "r2")

@@ -5,15 +5,21 @@ it covers the value of the pooled held-out rows, and also that of their populati
 """
 
 import itertools
-from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal
 
 import numpy as np
 
 from mtfed.protocol.base import Struct
 from mtfed.protocol.evaluation import BIN_COUNT, Histogram, OutputCounts
 from mtfed.protocol.learning import TaskSettings
-from mtfed.tasks.score_counts import PROBABILITY_EDGES, TOTAL_NOISE_FACTOR, VALUE_EDGES, decode_counts
+from mtfed.tasks.score_counts import (
+    PROBABILITY_EDGES,
+    TOTAL_NOISE_FACTOR,
+    VALUE_EDGES,
+    VALUE_LIMIT,
+    decode_counts,
+)
 from mtfed.tasks.statistics import Doubles
 
 _REPLICATE_COUNT = 1000
@@ -21,6 +27,12 @@ _MINIMUM_Z = 3.0
 """A class, and the highest and the lowest bin, needs this many standard deviations of its noise."""
 _MINIMUM_ROW_COUNT = 11
 _CALIBRATION_GROUP_COUNT = 10
+_MAXIMUM_CLIPPED_FRACTION = 1 / VALUE_LIMIT**2
+"""By Chebyshev's inequality, labels with the task's `mean` and `std` have no higher one."""
+_MAXIMUM_ROUNDING_FRACTION = 0.05
+"""Of a variance, the part that may come from the width of the bins."""
+
+Omission = Literal["scale", "equal_predictions"]
 
 
 class Estimate(Struct, frozen=True, kw_only=True):
@@ -52,6 +64,8 @@ class OutputMetrics(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Like every figure here, it has noise."""
     metrics: dict[str, Estimate]
     """Empty if the rows, or those of a class, are too few to tell from the noise."""
+    omission: Omission | None = None
+    """Any other reason for a missing one: the bins cannot resolve the labels, or the predictions."""
     thresholds: tuple[ThresholdMetrics, ...] = ()
     calibration: tuple[CalibrationPoint, ...] = ()
 
@@ -67,9 +81,19 @@ def estimate_metrics(counts: OutputCounts, settings: TaskSettings, *, is_continu
     generator = np.random.default_rng(0)
     first, second = (_draw_replicates(histogram, generator) for histogram in counts.histograms)
     if is_continuous:
-        metrics = _estimate_errors(first, second, settings)
-        return OutputMetrics(site_count=counts.site_count, row_count=row_count, metrics=metrics)
+        metrics, omission = _estimate_errors(first, second, settings)
+        return OutputMetrics(
+            site_count=counts.site_count, row_count=row_count, metrics=metrics, omission=omission
+        )
     curves = _Curves.from_replicates(first, second, counts.histograms)
+    if len(curves.edges) == 2:  # All rows are in one merged bin, which gives an AUROC of 0.5 for any model.
+        is_small = row_count < 3 * _get_minimum_count(*counts.histograms)
+        return OutputMetrics(
+            site_count=counts.site_count,
+            row_count=row_count,
+            metrics={} if is_small else {"prevalence": curves.estimate_areas()["prevalence"]},
+            omission=None if is_small else "equal_predictions",
+        )
     return OutputMetrics(
         site_count=counts.site_count,
         row_count=row_count,
@@ -110,27 +134,63 @@ def _draw_replicates(histogram: Histogram, generator: np.random.Generator) -> Do
     return np.vstack([observed, fitted, samples + noise])
 
 
-def _create_estimate(values: Doubles, minimum: float = 0.0, maximum: float = 1.0) -> Estimate:
-    """Use the longer side of the percentile interval on both sides, which also covers a bias."""
-    margin = np.abs(np.quantile(values[2:] - values[1], [0.025, 0.975])).max()
-    value, lower, upper = (values[0] + np.array([0, -margin, margin])).clip(minimum, maximum).tolist()
+def _create_estimate(
+    values: Doubles, minimum: float = 0.0, maximum: float = 1.0, *, alternative: Doubles | None = None
+) -> Estimate:
+    """Use the longer side of the percentile interval on both sides, which also covers a bias.
+
+    The interval also contains that of `alternative`, which has other assumptions about the rows in a bin.
+    """
+    ends = [
+        item[0] + sign * np.abs(np.quantile(item[2:] - item[1], [0.025, 0.975])).max()
+        for item in (values, values if alternative is None else alternative)
+        for sign in (-1, 1)
+    ]
+    value, lower, upper = np.clip([values[0], min(ends), max(ends)], minimum, maximum).tolist()
     return Estimate(value=value, lower=lower, upper=upper)
 
 
-def _estimate_errors(labels: Doubles, errors: Doubles, settings: TaskSettings) -> dict[str, Estimate]:
+def _estimate_errors(
+    labels: Doubles, errors: Doubles, settings: TaskSettings
+) -> tuple[dict[str, Estimate], Omission | None]:
+    """Omit what the bins cannot resolve, because the task's `mean` and `std` are not those of the labels."""
     centers = (VALUE_EDGES[:-1] + VALUE_EDGES[1:]) / 2
     centers[[0, -1]] = VALUE_EDGES[[0, -1]]  # Most of their rows are clipped.
-
-    def compute_mean(counts: Doubles, function: Callable[[Doubles], Doubles]) -> Doubles:
-        means: Doubles = counts @ function(centers) / np.maximum(counts.sum(axis=1), 1e-9)
-        return means
-
-    variance = compute_mean(labels, np.square) - compute_mean(labels, np.positive) ** 2
-    return {
-        "r2": _create_estimate(1 - compute_mean(errors, np.square) / np.maximum(variance, 1e-3), -np.inf),
-        "mean_absolute_error": _create_estimate(settings.std * compute_mean(errors, np.abs), 0, np.inf),
-        "mean_error": _create_estimate(settings.std * compute_mean(errors, np.positive), -np.inf, np.inf),
+    labels, errors = (item / np.maximum(item.sum(axis=1, keepdims=True), 1e-9) for item in (labels, errors))
+    clipped, central = labels[:, [0, -1]], errors[:, BIN_COUNT // 2 - 1 : BIN_COUNT // 2 + 1].sum(1)
+    if (
+        _create_estimate(clipped.sum(1)).lower > _MAXIMUM_CLIPPED_FRACTION
+        or _create_estimate(central).lower > 0.5
+    ):
+        return {}, "scale"
+    variance, squared_error = labels @ centers**2 - (labels @ centers) ** 2, errors @ centers**2
+    absolute_error, mean_error = errors @ np.abs(centers), errors @ centers
+    # The alternative has the clipped labels at twice the limit, as in the heaviest tail that has a variance.
+    is_clipped = [_create_estimate(fractions).lower > 0 for fractions in clipped.T]
+    excesses = VALUE_LIMIT * np.where(is_clipped, clipped[0], 0)
+    squared_excess = 3 * VALUE_LIMIT * excesses.sum()
+    r2, tail_r2 = (
+        1 - (squared_error + added) / np.maximum(variance + added, 1e-3) for added in (0, squared_excess)
+    )
+    metrics = {
+        "r2": _create_estimate(r2, -np.inf, alternative=tail_r2),
+        "mean_absolute_error": _create_estimate(
+            settings.std * absolute_error,
+            0,
+            np.inf,
+            alternative=settings.std * (absolute_error + excesses.sum()),
+        ),
+        "mean_error": _create_estimate(
+            settings.std * mean_error,
+            -np.inf,
+            np.inf,
+            alternative=settings.std * (mean_error + excesses @ [1, -1]),
+        ),
     }
+    rounding_variance = labels[0] @ np.diff(VALUE_EDGES) ** 2 / 12
+    if rounding_variance > _MAXIMUM_ROUNDING_FRACTION * _create_estimate(variance, 0, np.inf).upper:
+        return {name: item for name, item in metrics.items() if name != "r2"}, "scale"
+    return metrics, None
 
 
 @dataclass(frozen=True)
@@ -173,9 +233,14 @@ class _Curves:
         sensitivities, rows = positives / positives[:, :1], positives + negatives
         mean_sensitivities = (sensitivities[:, :-1] + sensitivities[:, 1:]) / 2
         precisions = (positives[:, :-1] + positives[:, 1:]) / np.maximum(rows[:, :-1] + rows[:, 1:], 1e-9)
+        # The order within a bin is unknown. For normal scores, that costs at most half the squared ties.
+        tie_fraction = np.diff(negatives[1]) @ np.diff(sensitivities[1]) / negatives[1, 0]
+        auroc = (-np.diff(negatives) * mean_sensitivities).sum(1) / negatives[:, 0]
+        auprc = (-np.diff(sensitivities) * precisions).sum(1)
+        top_gain = sensitivities[1, -2] ** 2 * (1 - precisions[1, -1])
         return {
-            "auroc": _create_estimate((-np.diff(negatives) * mean_sensitivities).sum(1) / negatives[:, 0]),
-            "auprc": _create_estimate((-np.diff(sensitivities) * precisions).sum(1)),
+            "auroc": _create_estimate(auroc, alternative=auroc + tie_fraction**2 / 2),
+            "auprc": _create_estimate(auprc, alternative=auprc + top_gain / 2),
             "prevalence": _create_estimate(positives[:, 0] / rows[:, 0]),
         }
 

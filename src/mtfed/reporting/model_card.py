@@ -1,6 +1,6 @@
 """What a model card states about one version. It is also the content of `metrics.json`."""
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from datetime import UTC, datetime
 from typing import Literal
 
@@ -26,7 +26,7 @@ class TaskCard(Struct, frozen=True, kw_only=True):
 
 
 class ModelCard(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     federation: str
     version: int
     tags: tuple[str, ...]
@@ -39,6 +39,21 @@ class ModelCard(Struct, frozen=True, kw_only=True):
     """The version whose manifest has the counts. None if the version has not been evaluated."""
     evaluated_at: datetime | None
     tasks: dict[str, TaskCard]
+
+
+async def find_evaluation_version(
+    latest: Manifest, version: int, get_manifest: Callable[[int], Awaitable[Manifest]]
+) -> int | None:
+    """Return the version whose manifest has the last evaluation of `version`.
+
+    An index has only the last entries. The manifest of its oldest one has the index of those before.
+    """
+    manifest = latest
+    while version not in (versions := manifest.evaluation_index.manifest_versions):
+        if not version < (oldest := min(versions.values(), default=0)) < manifest.version:
+            return None
+        manifest = await get_manifest(oldest)
+    return versions[version]
 
 
 def create_model_card(

@@ -12,10 +12,10 @@ from mtfed.coordinator.dashboard.views import Highlights
 from mtfed.learning.served_metrics import find_best_versions, list_task_alerts
 from mtfed.protocol import admin_api
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.manifest import RoundResult, VersionRecord
+from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.reporting.card_page import create_card_page
 from mtfed.reporting.elements import Element
-from mtfed.reporting.model_card import create_model_card
+from mtfed.reporting.model_card import create_model_card, find_evaluation_version
 
 
 @dataclass
@@ -46,10 +46,17 @@ class ReplicaSource:
 
     async def create_card_page(self, version: int) -> Element:
         history = self._history
+
+        async def get_manifest(number: int) -> Manifest:
+            return await history.get_manifest(await history.get_version(number))
+
         with self._health.translate_store_errors():
             latest = await history.get_manifest(self._view.round.latest)
-            versions = [version, *filter(None, [latest.evaluation_index.manifest_versions.get(version)])]
-            manifests = [await history.get_manifest(await history.get_version(item)) for item in versions]
+            versions = [
+                version,
+                *filter(None, [await find_evaluation_version(latest, version, get_manifest)]),
+            ]
+            manifests = [await get_manifest(item) for item in versions]
             card = await asyncio.to_thread(
                 create_model_card,
                 await history.get_definition(manifests[0].served_specification_version),

@@ -9,6 +9,7 @@ import polars as pl
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.rules.result_words import select_word_number
 from mtfed.model.comparison.confidence_intervals import Estimate, estimate_metrics
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ConfigurationError, DataError
@@ -62,10 +63,8 @@ class Grouping:
         """Return the rows of each group."""
         if not (events := pl.concat(self._tables)).height:
             raise DataError(f"no subject has an event of code {self._code!r}, by which the rows are grouped")
-        has_categories, has_numbers = events["category"].count(), events["numeric_value"].count()
         is_birth = self._code.strip().upper() == BIRTH_CODE
-        if not is_birth and (has_categories or has_numbers):
-            events = events.drop_nulls("category" if has_categories > has_numbers else "numeric_value")
+        events = events if is_birth else _select_results(events)
         rows = pl.DataFrame({"subject_id": dataset.subject_ids, "prediction_time": dataset.prediction_times})
         last = (
             rows.with_row_index()
@@ -84,10 +83,18 @@ class Grouping:
             names = self._divide_numbers(
                 age.floor().zip_with(last["time"].dt.year() > 1, last["numeric_value"])
             )
-        elif has_categories > has_numbers:
-            names = last["category"]
-        elif has_numbers:
+        elif events["numeric_value"].count():
             names = self._divide_numbers(last["numeric_value"])
+            ordered = pl.concat(
+                [item.drop_nulls().unique().sort().cast(pl.String) for item in (names, last["category"])]
+            )
+            names = (
+                names.cast(pl.String)
+                .fill_null(last["category"])
+                .cast(pl.Enum(ordered.unique(maintain_order=True)))
+            )
+        elif events["category"].count():
+            names = last["category"]
         else:
             names = last["time"].is_not_null().replace_strict({True: "present", False: "absent"})
         if len(distinct := names.drop_nulls().unique().sort()) > _MAXIMUM_GROUP_COUNT:
@@ -112,6 +119,29 @@ class Grouping:
         return pl.select(
             pl.when(numbers.is_not_null()).then(pl.Series(names, dtype=pl.Enum(names))[indexes])
         ).to_series()
+
+
+def _select_results(events: pl.DataFrame) -> pl.DataFrame:
+    """Return the events that have a `numeric_value` or a `category`, but never both, or else all of them.
+
+    A text gives a second event with its category, and a pair such as 120/80 one with its second number.
+    """
+    number, category = pl.col("numeric_value"), pl.col("category")
+    own_numbers = events.filter(category.is_null(), number.is_not_null())
+    categories = events.filter(category.is_not_null())
+    if own_numbers.height:
+        # A second number or another specimen's is no value of the code, and a word is one like 0 and 1.
+        categories = categories.filter(number.is_null()).join(
+            own_numbers, on=("subject_id", "time"), how="anti"
+        )
+        if own_numbers["numeric_value"].is_in([0.0, 1.0]).all():
+            categories = categories.with_columns(numeric_value=select_word_number(category))
+        return pl.concat(
+            [own_numbers, categories.with_columns(category=pl.when(number.is_null()).then(category))]
+        )
+    if categories["numeric_value"].count() and categories["category"].n_unique() == 1:
+        return categories.drop_nulls("numeric_value").with_columns(category=pl.lit(None, pl.String))
+    return categories.with_columns(numeric_value=pl.lit(None, pl.Float32)) if categories.height else events
 
 
 def score_subgroups(
