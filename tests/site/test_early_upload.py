@@ -2,14 +2,20 @@
 
 import asyncio
 import dataclasses
+import functools
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.coordinator.rounds.prefixes import PrefixStore
+from mtfed.learning.linear_path import CENTER_FIELD, GRADIENT_FIELD, RESIDUAL_FIELD
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
+from mtfed.protocol.errors import RequestError
 from mtfed.protocol.rounds import Update
+from mtfed.simulation.history.masks import is_unmasked, list_unmasked_segments
 from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
 from mtfed.simulation.network.shaper import run_link_shaper
@@ -26,6 +32,21 @@ from tests.learning.cohort import Cohort
 from tests.masking.test_rounds import create_federation
 
 
+def create_upload(trainer, assignment, requests, **options):
+    async def call_endpoint(_url, _endpoint, request, **_):
+        requests.append(request)
+
+    egress = SimpleNamespace(
+        call_endpoint=call_endpoint,
+        identity=SimpleNamespace(site_id="site-0"),
+        network=SimpleNamespace(urls=()),
+    )
+    client = SimpleNamespace(egress=egress, url="replica", link=LinkEstimator(), timeout_seconds=4)
+    return EarlyUpload(
+        client, trainer, assignment, upload_seconds=1, check_permission=lambda: None, **options
+    )
+
+
 @pytest.mark.parametrize("is_repaired", [False, True])
 async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got_new_masks(
     tmp_path, is_repaired
@@ -34,16 +55,7 @@ async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got
     plan, trainer = federation.open_round(), federation._trainers["site-0"]
     assignment = replace(create_assignment(plan, "site-0", seconds_remaining=100), target_seconds=1000)
 
-    async def call_endpoint(_url, _endpoint, request, **_):
-        prefixes.append(request.data)
-
-    egress = SimpleNamespace(
-        call_endpoint=call_endpoint,
-        identity=SimpleNamespace(site_id="site-0"),
-        network=SimpleNamespace(urls=()),
-    )
-    client = SimpleNamespace(egress=egress, url="replica", link=LinkEstimator(), timeout_seconds=4)
-    upload = EarlyUpload(client, trainer, assignment, upload_seconds=1, check_permission=lambda: None)
+    upload = create_upload(trainer, assignment, prefixes)
     result = await run_computation(
         lambda: trainer.run_round(federation.model, assignment, send_delta=upload.send_delta)
     )
@@ -51,11 +63,69 @@ async def test_the_prefix_starts_the_update_unless_the_delta_has_changed_and_got
     if is_repaired:
         result = dataclasses.replace(result, coefficients=result.coefficients / 2)
     payload, offset = upload.encode_result(result), await upload.wait_for_offset()
-    (prefix,), update = prefixes, decode(payload, Update)
+    (prefix,), update = (request.data for request in prefixes), decode(payload, Update)
     assert offset == (0 if is_repaired else len(prefix)) and len(prefix) > len(update.segments[""])
     assert not any(envelope in prefix for envelope in update.envelopes)
     equal_fraction = sum(map(int.__eq__, prefix, payload)) / len(prefix)
     assert equal_fraction < 0.02 if is_repaired else equal_fraction == 1
+
+
+async def test_the_paths_leave_before_the_local_steps_and_change_no_value_of_any_round(tmp_path):
+    federation, sent_fields = create_federation(tmp_path, Cohort(4000, seed=1).split_sites(5)), set()
+    trainer = federation._trainers["site-0"]
+    while RESIDUAL_FIELD not in sent_fields:
+        plan, requests = federation.open_round(), []
+        assignment = replace(create_assignment(plan, "site-0", seconds_remaining=100), target_seconds=1000)
+        upload = create_upload(trainer, assignment, requests, path_seconds=1)
+        train_model = functools.partial(
+            trainer.run_round, federation.model, assignment, has_paired_noise=False
+        )
+        result = await run_computation(
+            functools.partial(train_model, send_paths=upload.send_paths, send_delta=upload.send_delta)
+        )
+        expected = train_model()
+        assert result.tasks == expected.tasks and np.array_equal(result.coefficients, expected.coefficients)
+        payload, offset = upload.encode_result(result), await upload.wait_for_offset()
+        (first, second), update = requests, decode(payload, Update)
+        assert second.offset == len(first.data) and first.data + second.data == payload[:offset]
+        assert second.data == update.segments[""]
+        assert (update.segment_starts or {}).keys() == assignment.path_ranges.keys()
+        assert all(bytes(data) in first.data for data in (update.segment_starts or {}).values())
+        assert not list_unmasked_segments(update)
+        sent_fields.update(*assignment.path_ranges.values())
+        payloads = {site_id: federation.create_payload(plan, site_id) for site_id in list(plan.members)[1:]}
+        federation.commit_round(plan, payloads | {"site-0": payload})
+    assert sent_fields == {CENTER_FIELD, GRADIENT_FIELD, RESIDUAL_FIELD}
+
+
+async def test_changed_path_sums_get_new_masks_before_the_delta_leaves(tmp_path):
+    federation, requests = create_federation(tmp_path, Cohort(4000, seed=1).split_sites(5)), []
+    federation.run_round()
+    plan, trainer = federation.open_round(), federation._trainers["site-0"]
+    assignment = replace(create_assignment(plan, "site-0", seconds_remaining=100), target_seconds=1000)
+    upload = create_upload(trainer, assignment, requests, path_seconds=1)
+    result = trainer.run_round(federation.model, assignment, send_paths=upload.send_paths)
+    for task in assignment.path_ranges:
+        result.tasks[task][CENTER_FIELD] /= 2
+    upload.send_delta(result)
+    payload, offset = upload.encode_result(result), await upload.wait_for_offset()
+    first, second = requests
+    assert (second.offset, second.data) == (0, payload[:offset])
+    for data in decode(payload, Update).segment_starts.values():
+        start = payload.index(data)
+        assert not is_unmasked(
+            np.frombuffer(data, "<u8") - np.frombuffer(first.data, "<u8", len(data) // 8, start)
+        )
+
+
+def test_a_prefix_continues_only_the_bytes_that_the_replica_has():
+    store = PrefixStore()
+    store.store_prefix("site", 1, b"abc")
+    for _ in range(2):
+        store.store_prefix("site", 1, b"de", offset=3)
+    assert store.take_prefix("site", 1, 5) == b"abcde"
+    with pytest.raises(RequestError, match="offset 3 is beyond"):
+        store.store_prefix("site", 1, b"de", offset=3)
 
 
 async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, small_cohort, tmp_path):
@@ -70,15 +140,19 @@ async def test_a_replica_completes_the_update_from_its_prefix(start_cluster, sma
         await cluster.wait_for_version(3)
     assert "slow" in await list_contributors(cluster, 3)
     round_number = (await cluster.admin.get_manifest(3)).round_number
-    prefix, piece = (
+    *prefixes, piece = (
         record
         for record in read_records(cluster.sites["slow"].state.directory)
         if isinstance(record, RequestRecord)
         and record.path in (site_api.UPLOAD_PREFIX.path, site_api.UPLOAD.path)
         and record.message["round_number"] == round_number
     )
-    assert (prefix.path, piece.path) == (site_api.UPLOAD_PREFIX.path, site_api.UPLOAD.path)
-    assert prefix.message["data"]["size"] == piece.message["offset"] > 2 * piece.message["data"]["size"]
+    assert ({prefix.path for prefix in prefixes}, piece.path) == (
+        {site_api.UPLOAD_PREFIX.path},
+        site_api.UPLOAD.path,
+    )
+    prefix_size = sum(prefix.message["data"]["size"] for prefix in prefixes)
+    assert prefix_size == piece.message["offset"] > 2 * piece.message["data"]["size"]
 
 
 def measure_size(directory):

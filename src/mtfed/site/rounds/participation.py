@@ -130,7 +130,9 @@ class Participation:
         loaded = self._store.loaded
         assert loaded is not None
         layout = self._store.definition.apply_specification(loaded.model.in_force.specification).layout
-        update_size = get_update_size(UpdateCodec.from_assignment(layout, assignment), assignment.task_shares)
+        codec = UpdateCodec.from_assignment(layout, assignment)
+        update_size = get_update_size(codec, assignment.task_shares)
+        path_size = sum(spec.early_size for spec in codec.list_segments(assignment.task_shares))
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
         baselines = dict(stored.tasks)
         if await self._needs_new_release(assignment):
@@ -144,6 +146,7 @@ class Participation:
             trainer,
             assignment,
             upload_seconds=upload_seconds,
+            path_seconds=self._client.link.get_best_seconds(path_size),
             check_permission=functools.partial(
                 check_policy_is_current, self._state, trainer.configuration.policy
             ),
@@ -160,6 +163,7 @@ class Participation:
                 has_paired_noise=self._has_paired_noise,
                 time_limit_seconds=limit_seconds * (_TRAINING_FRACTION if is_evaluating else 1),
                 send_delta=early_upload.send_delta if early_upload.is_enabled else None,
+                send_paths=early_upload.send_paths if early_upload.starts_with_paths else None,
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
             if is_evaluating:

@@ -104,10 +104,11 @@ class SiteTrainer:
         time_limit_seconds: float = math.inf,
         report_progress: Callable[[], None] = lambda: None,
         send_delta: Callable[[TrainingResult], None] | None = None,
+        send_paths: Callable[[TrainingResult], None] | None = None,
     ) -> TrainingResult:
         """Train those tasks of `assignment` that the policy admits.
 
-        A result that leaves a hospital must not have `has_paired_noise`. For `send_delta`, see `LocalRound`.
+        A result that leaves a hospital must not have `has_paired_noise`. `LocalRound` has the callbacks.
         """
         import torch
 
@@ -182,6 +183,7 @@ class SiteTrainer:
             report_progress=report_progress,
             send_delta=send_delta
             and (lambda result: send_delta(clip_result(self._splitter.join_result(result)))),
+            send_paths=send_paths and (lambda result: send_paths(self._splitter.join_result(result))),
         )
         with translate_errors(DeclineReason.TRAINING_ERROR):
             if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
@@ -241,6 +243,7 @@ class SiteTrainer:
         *,
         site_id: str,
         mask_seeds: Sequence[bytes] = (),
+        starts_with_paths: bool = False,
     ) -> bytes:
         """Return the update for a result of `run_round`."""
         classes = self.data.admission.classes
@@ -255,6 +258,7 @@ class SiteTrainer:
                 classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),
                 mask_seeds=mask_seeds,
+                starts_with_paths=starts_with_paths,
             )
 
 
