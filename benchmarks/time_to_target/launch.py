@@ -30,12 +30,18 @@ class Checkout:
 async def run_machines(
     checkout: Checkout, indexes: Sequence[int], options: Sequence[str], *, replica_count: int, directory: Path
 ) -> None:
-    """Run the command `run` for each of `indexes`. Each site gets a core, and the replicas share the rest."""
+    """Run the command `run` for each of `indexes`. Each site gets a core, and the replicas share the rest.
+
+    Without a replica the sites divide all cores, which a large one uses to write, load and train on its data.
+    """
     cores, site_indexes = (
         sorted(os.sched_getaffinity(0)),
         [index for index in indexes if index >= replica_count],
     )
-    site_cores = {index: [cores[rank % len(cores)]] for rank, index in enumerate(site_indexes)}
+    core_count = max(len(cores) // len(indexes), 1) if len(site_indexes) == len(indexes) else 1
+    site_cores = {
+        index: cores[rank * core_count % len(cores) :][:core_count] for rank, index in enumerate(site_indexes)
+    }
     environment = os.environ | {"PATH": f"{checkout.python.parent}{os.pathsep}{os.environ['PATH']}"}
     directory.mkdir(parents=True)
 

@@ -2,17 +2,10 @@
 
 import asyncio
 
-import pytest
-
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.simulation.members import SiteOptions
 
 
-@pytest.mark.xfail(
-    strict=False,  # On a loaded machine, the other sites can be slow enough for the rounds to include it.
-    raises=AssertionError,
-    reason="a slow site that no quorum needs misses every finishing round at continuous pace",
-)
 async def test_the_heads_are_calibrated_for_a_slow_site_that_meets_the_deadline(start_cluster, small_cohort):
     tasks = read_toml(small_cohort / "federation.toml", FederationConfiguration).tasks
     name = "length_of_stay"

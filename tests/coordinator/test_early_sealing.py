@@ -148,6 +148,25 @@ def test_healthy_sites_on_slow_links_are_in_99_percent_of_their_rounds(first_slo
     assert missing_count <= 0.01 * 20 * (100 - first_slow_link)
 
 
+def test_a_finishing_round_waits_for_a_slow_site_in_its_backoff_and_for_its_deadline_once():
+    federation = start_federation(10)
+    assert [federation.run_round({"9": 20}) for _ in range(3)][-1] == (2.5, {"9"})
+    federation.table.set_backoff("9", replace(federation.table.get_backoff("9"), ends_at=math.inf))
+    deadline_seconds = federation.plan.settings.deadline_seconds
+    federation.plan = replace(federation.plan, slow_site_seconds=deadline_seconds)
+    assert federation.run_round({"9": 900}) == (deadline_seconds, {"9"})
+    assert federation.run_round({"9": 900}) == (1, {"9"})
+
+
+@pytest.mark.parametrize(("slow_seconds", "expected_count"), [(30, 1), (60, 5)])
+def test_a_round_with_added_steps_keeps_waiting_for_a_slow_core(slow_seconds, expected_count):
+    """The one miss is that of a straggler."""
+    federation = start_federation()
+    federation.plan = replace(federation.plan, target_seconds=18, slow_site_seconds=36)
+    seconds = dict.fromkeys(federation.plan.members, 6) | {"50": slow_seconds}
+    assert sum(bool(federation.run_round(seconds)[1]) for _ in range(5)) == expected_count
+
+
 def start_heavy_tailed_federation(generator):
     """Return 240 sites of which 60% have 1 Mbps, and each one's usual seconds. Machines differ twofold."""
     federation = Federation(240, first_slow_link=96)

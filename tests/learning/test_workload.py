@@ -64,6 +64,7 @@ def test_a_round_at_continuous_pace_leaves_the_time_for_its_further_steps(tmp_pa
         plan_first_round(tmp_path, 100, count, encoder="40m", pace="continuous") for count in (1000, 40_000)
     )
     assert large.target_seconds - small.target_seconds == pytest.approx(12, abs=0.5)
+    assert (small.slow_site_seconds, large.slow_site_seconds) == (0, 2 * large.target_seconds)
 
 
 def test_a_small_task_has_a_lower_weight_in_more_steps(tmp_path, monkeypatch):

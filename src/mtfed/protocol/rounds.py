@@ -92,6 +92,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     path_ranges: PathRanges = {}
     target_seconds: Positive | None = None
     """See `Assignment`."""
+    slow_site_seconds: NonNegative = 0.0
+    """At continuous pace, no site that was ready at the opening is slow before this age of the round."""
     batch_size_limit: PositiveCount | None = None
     """See `TrainingDirective`."""
     sample_fractions: dict[Name, Fraction] = {}

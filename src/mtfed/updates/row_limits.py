@@ -1,13 +1,15 @@
 """How many rows the sites use in a training round at continuous pace. See journal/planned-row-limits.md.
 
 The limits follow from the plan alone, so a site's CPU and link change its time and never its update.
+A round therefore waits longer for a slow site where its rows take long, or its absence would last.
 """
 
 from collections import Counter
 
 from msgspec.structs import replace
 
-from mtfed.learning.directive import get_state
+from mtfed.learning.directive import get_directive, get_state
+from mtfed.learning.finishing_phase import FinishingPhase
 from mtfed.learning.workload import estimate_step_seconds
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR
@@ -21,19 +23,25 @@ _FULL_SAMPLE_SITE_COUNT = 16
 _FULL_SAMPLE_SHARE = 0.25
 """A site with this share of a task's subjects draws a full sample, because its noise dominates the sum's."""
 _MINIMUM_SAMPLE_FRACTION = 0.25
+_SLOW_SITE_FACTOR = 2
+"""With added steps, a round waits this multiple of its target time for a slow core."""
 
 
 def add_row_limits(plan: RoundPlan, layout: Layout) -> RoundPlan:
     """Fit the local steps of a typical core at 1 Mbps into `target_seconds`, and reduce the samples."""
-    if plan.target_seconds is None or plan.code is None:
+    if plan.target_seconds is None:
         return plan
-    training, seconds = plan.settings.training, plan.target_seconds
+    if plan.code is None:  # A head's calibration lacks each site that misses the finishing rounds.
+        is_finishing = get_directive(plan).cycle.phase == FinishingPhase.name
+        return replace(plan, slow_site_seconds=plan.settings.deadline_seconds if is_finishing else 0.0)
+    training, seconds, step_factor = plan.settings.training, plan.target_seconds, get_state(plan).step_factor
     seconds -= estimate_transfer_seconds(layout, plan.code)
     factor = int(MAXIMUM_BATCH_FACTOR * seconds / estimate_step_seconds(layout, training))
-    factor = max(factor // get_state(plan).step_factor, _MINIMUM_BATCH_FACTOR)
+    factor = max(factor // step_factor, _MINIMUM_BATCH_FACTOR)
     site_counts = Counter(task for member in plan.members.values() for task in member.label_counts)
     return replace(
         plan,
+        slow_site_seconds=_SLOW_SITE_FACTOR * plan.target_seconds if step_factor > 1 else 0.0,
         batch_size_limit=min(factor, MAXIMUM_BATCH_FACTOR) * training.batch_size,
         sample_fractions={
             task: max(_FULL_SAMPLE_SITE_COUNT / count, _MINIMUM_SAMPLE_FRACTION)

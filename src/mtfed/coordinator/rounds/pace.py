@@ -89,14 +89,25 @@ class RoundPace:
             transfer_seconds = max(map(self.get_transfer_seconds, processes))
             seconds = max(seconds, _SLOW_FACTOR * self._estimate_computation(site_id) + transfer_seconds)
             seconds = max(seconds, (1 + _SLOW_GAP_FRACTION) * (last_receipt_at - context.round_opened_at))
+            seconds = max(seconds, self._plan.slow_site_seconds)
         return context.now - max(context.round_opened_at, context.disturbed_at) >= seconds + _MARGIN_SECONDS
 
     def is_always_slow(self, site_id: str) -> bool:
         return self._history.slow_round_counts[site_id] >= _TOLERATED_SLOW_ROUND_COUNT
 
+    @property
+    def awaits_slow_sites(self) -> bool:
+        """Whether the round waits until its deadline, even for a site whose slowness has caused a backoff."""
+        return self._plan.slow_site_seconds >= self._plan.settings.deadline_seconds
+
     def get_straggler_limit(self, context: RoundContext, *, last_receipt_at: float) -> int:
         """Return how many stragglers the round may leave out now: none until the receipts have paused."""
-        if self._plan.target_seconds is None or self._plan.evaluation or context.may_hide_sites:
+        if (
+            self._plan.target_seconds is None
+            or self._plan.evaluation
+            or self.awaits_slow_sites
+            or context.may_hide_sites
+        ):
             return 0
         target_time = context.round_opened_at + self._plan.target_seconds + _MARGIN_SECONDS
         gap_seconds = max(
@@ -121,7 +132,7 @@ class RoundPace:
         )
 
     def _estimate_computation(self, site_id: str) -> float:
-        """A large site has proportionally longer, up to the target time to which it limits its rows.
+        """A large site has proportionally longer, up to the target time, for which the plan limits its rows.
 
         Beyond that its time grows with the root of its size, or with its percentage of all subjects.
         """

@@ -234,6 +234,8 @@ class RoundMachine:
             ):
                 backoffs[site_id] = backoff
         self._history.slow_round_counts.update(self._slow_sites)
+        for site_id in backoffs if is_past_deadline and self._pace.awaits_slow_sites else ():
+            del self._history.slow_round_counts[site_id]  # No later round overrides this backoff.
         self._slow_sites = set()  # The seal's write can fail, and the decision is then repeated.
         return Seal(backoffs=backoffs, seconds_since_last_receipt=elapsed_seconds)
 
@@ -261,7 +263,9 @@ class RoundMachine:
                 return False
         if table.is_reconnecting(site_id, context):
             return True
-        if table.get_backoff(site_id).ends_at > cutoff_time or self._is_too_slow(site_id, context):
+        has_backoff = table.get_backoff(site_id).ends_at > cutoff_time
+        has_backoff &= not (self._pace.awaits_slow_sites and self._pace.is_always_slow(site_id))
+        if has_backoff or self._is_too_slow(site_id, context):
             return False
         return any(
             is_running(process, context) and presence.is_working(process, context, cutoff_time=cutoff_time)
