@@ -10,9 +10,11 @@ from tests.cluster.broken_builds.patching import wrap_attribute
 MARKER_NAME = "full"
 
 
+def write_unless_full(original, path, *arguments, **options):
+    if any((directory / MARKER_NAME).exists() for directory in path.parents[:3]):
+        raise StorageError(f"cannot write {path}: {os.strerror(errno.ENOSPC)}")
+    return original(path, *arguments, **options)
+
+
 def prepare_fork():
-    @wrap_attribute(blobs, "write_atomically")
-    def write_unless_full(original, path, *arguments, **options):
-        if any((directory / MARKER_NAME).exists() for directory in path.parents[:3]):
-            raise StorageError(f"cannot write {path}: {os.strerror(errno.ENOSPC)}")
-        return original(path, *arguments, **options)
+    wrap_attribute(blobs, "write_atomically")(write_unless_full)
