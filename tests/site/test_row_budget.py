@@ -166,9 +166,10 @@ def plan_directives(directory, label_counts, *, encoder="40m", pace="continuous"
         (240, 500, {"pace": "fixed"}, None),
         (240, 500, {"encoder": "small"}, 256),
         (12, 3000, {}, 256),
+        (240, 1500, {}, 160),
         (240, 40_000, {}, 256),
     ],
-    ids=["many sites", "fixed pace", "small encoder", "small federation", "large sites"],
+    ids=["many sites", "fixed pace", "small encoder", "small federation", "medium sites", "large sites"],
 )
 def test_only_many_sites_of_a_large_encoder_have_smaller_batches(
     tmp_path, site_count, subject_count, options, expected_limit

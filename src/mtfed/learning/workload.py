@@ -45,7 +45,7 @@ def plan_workload(directive: Directive, context: PlanningContext) -> Directive:
     }
     limit: float = state.step_factor
     if context.base.version == directive.cycle.base_version:
-        site_factor = _find_typical_subject_count(context.capped_counts) / _count_rows(settings.training)
+        site_factor = find_typical_subject_count(context.capped_counts) / _count_rows(settings.training)
         event_count = math.fsum(directive.event_counts.get(task, 0) for task in context.exact_tasks)
         limit = min(site_factor, event_count / _EVENTS_PER_FACTOR, MAXIMUM_STEP_FACTOR)
     is_continuous = settings.pace == "continuous"
@@ -83,7 +83,7 @@ def _count_rows(settings: TrainingSettings) -> int:
     return MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1)
 
 
-def _find_typical_subject_count(label_counts: Mapping[str, Mapping[str, int]]) -> int:
+def find_typical_subject_count(label_counts: Mapping[str, Mapping[str, int]]) -> int:
     """Return the size of the median subject's site."""
     counts = sorted(max(counts.values()) for counts in label_counts.values())
     remaining_count = sum(counts) / 2

@@ -4,13 +4,14 @@ The limits follow from the plan alone, so a site's CPU and link change its time 
 A round therefore waits longer for a slow site where its rows take long, or its absence would last.
 """
 
+import math
 from collections import Counter
 
 from msgspec.structs import replace
 
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.finishing_phase import FinishingPhase
-from mtfed.learning.workload import estimate_step_seconds
+from mtfed.learning.workload import estimate_step_seconds, find_typical_subject_count
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR
 from mtfed.protocol.rounds import Member, RoundPlan
@@ -28,7 +29,11 @@ _SLOW_SITE_FACTOR = 2
 
 
 def add_row_limits(plan: RoundPlan, layout: Layout) -> RoundPlan:
-    """Fit the local steps of a typical core at 1 Mbps into `target_seconds`, and reduce the samples."""
+    """Fit the local steps of a typical core at 1 Mbps into `target_seconds`, and reduce the samples.
+
+    The steps still cover the median subject's site once, because the smaller batches of most subjects' sites
+    cost more rounds than they save time.
+    """
     if plan.target_seconds is None:
         return plan
     if plan.code is None:  # A head's calibration lacks each site that misses the finishing rounds.
@@ -37,8 +42,12 @@ def add_row_limits(plan: RoundPlan, layout: Layout) -> RoundPlan:
     training, seconds, step_factor = plan.settings.training, plan.target_seconds, get_state(plan).step_factor
     seconds -= estimate_transfer_seconds(layout, plan.code)
     factor = int(MAXIMUM_BATCH_FACTOR * seconds / estimate_step_seconds(layout, training))
-    factor = max(factor // step_factor, _MINIMUM_BATCH_FACTOR)
-    site_counts = Counter(task for member in plan.members.values() for task in member.label_counts)
+    label_counts = {site_id: member.label_counts for site_id, member in plan.members.items()}
+    row_count = training.batch_size * max(training.step_count, 1)
+    factor = max(
+        factor, math.ceil(find_typical_subject_count(label_counts) / row_count), _MINIMUM_BATCH_FACTOR
+    )
+    site_counts = Counter(task for counts in label_counts.values() for task in counts)
     return replace(
         plan,
         slow_site_seconds=_SLOW_SITE_FACTOR * plan.target_seconds if step_factor > 1 else 0.0,
