@@ -183,7 +183,7 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     capped_counts: dict[Name, PositiveCount] = {}
     """The counts that weigh the site's delta, where the cap has lowered them."""
     batch_size_limit: PositiveCount | None = None
-    """The most rows of a local step, if that is less than `training` allows."""
+    """The most rows of a local step, including those that the subject minimum adds."""
     sample_fractions: dict[Name, Fraction] = {}
     """The factor on the size limits of a task's head sample and validation rows. The default is 1."""
     extra_fields: ExtraFields = {}
