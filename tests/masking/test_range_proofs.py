@@ -5,7 +5,14 @@ import pytest
 from scipy.stats import chisquare
 
 from mtfed.codec.residues import append_checksum
-from mtfed.masking.range_proofs import create_claim, create_proof, get_pad_terms, is_bound_proven, open_claim
+from mtfed.masking.range_proofs import (
+    Trials,
+    check_bounds,
+    create_claim,
+    create_proof,
+    get_pad_terms,
+    open_claims,
+)
 from mtfed.protocol.masking import SegmentTerms
 
 _generator = np.random.default_rng()
@@ -21,10 +28,13 @@ def prove_values(name, values, exponent, dtype):
     )
     proof, bounds = create_proof(name, residues, exponent, streams=streams, pad_streams=pad_streams)
     claim = create_claim(name, sum(streams, residues), proof, exponent_limit=40)
-    opened = open_claim(
-        name, claim, bounds[0], holder_index=0, streams=streams[1:], pad_streams=pad_streams[1:]
+    trials = Trials(name, [claim.challenge], len(residues))
+    selected = np.array([[trials.select_values(0, stream) for stream in streams[1:]]])
+    opened, have_digests = open_claims(
+        trials, [claim], bounds[:1], holder_index=0, selected=selected, pad_streams=pad_streams[None, 1:]
     )
-    return is_bound_proven(opened, claim, exponent), list(proof.choices), opened
+    assert have_digests == [True]
+    return check_bounds(opened, [claim], [exponent])[0], list(proof.choices), opened[0]
 
 
 @pytest.mark.parametrize("dtype", ["<u1", "<u2"])

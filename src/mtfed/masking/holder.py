@@ -1,14 +1,17 @@
 """A key holder's side of the protocol. Nothing here may be stored, so that no copy of a site can answer."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from mtfed.codec.residues import Residues
+from mtfed.codec.residues import Residues, get_residue_type
 from mtfed.masking.envelopes import open_envelope
-from mtfed.masking.range_proofs import get_pad_terms, is_bound_proven, open_claim
-from mtfed.masking.shares import StreamGenerator, create_share
+from mtfed.masking.range_proofs import Trials, check_bounds, get_pad_terms, open_claims, validate_claim
+from mtfed.masking.shares import StreamGenerator, align_stream, create_share
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.masking import (
@@ -19,11 +22,24 @@ from mtfed.protocol.masking import (
     Envelope,
     KeyOffer,
     MaskingTerms,
+    ProofClaim,
     SecretBound,
     has_dominant_site,
     has_trainer_quorum,
 )
 from mtfed.protocol.signing import create_offer_statement
+
+_BATCH_LENGTH = 64
+"""The range proofs of this many envelopes are verified in arrays. It bounds memory."""
+
+
+class _OpenedSegment(NamedTuple):
+    """One site's segment, as its envelope describes it."""
+
+    site_id: str
+    claim: ProofClaim
+    bound: SecretBound
+    generators: Sequence[StreamGenerator]
 
 
 def hash_sealed_set(update_digests: Iterable[Digest]) -> Digest:
@@ -38,7 +54,7 @@ class HeldRound:
         self._index, self._site_id = index, terms.holder_ids[index]
         self._private_key: X25519PrivateKey | None = private_key
         self._digests: dict[str, Digest] = {}
-        self._unreadable_sites: list[str] = []
+        self._unreadable_sites: set[str] = set()
         self._out_of_range_sites: set[str] = set()
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
@@ -46,6 +62,7 @@ class HeldRound:
         self._smallest_encoder_sum = 1
         """The fewest updates in a released sum of deltas, whatever the quorum."""
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
+        """Of the first and of the second streams, before `align_stream`."""
         self._answer: Answer | None = None
 
     @property
@@ -54,47 +71,64 @@ class HeldRound:
 
     def add_envelopes(self, envelopes: Iterable[Envelope]) -> None:
         """Add the streams of each site's first envelope, unless the answer has been given."""
-        for envelope in envelopes:
-            if self._private_key is None or envelope.site_id in self._digests:
-                continue
-            self._digests[envelope.site_id] = envelope.update_digest
-            try:
-                contents = open_envelope(self.terms, envelope, self._private_key)
-                self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
-                if contents.encoder_part != "none" and not contents.classes.allows_single_site:
-                    self._smallest_encoder_sum = 2
-                generators = list(map(StreamGenerator, contents.seeds))
-                for name in {ENCODER_SEGMENT, *envelope.tasks}:
-                    self._classes[name].append(contents.classes)
-                    self._add_streams(envelope, name, contents.bounds.get(name), generators)
-            except FormatError:
-                self._unreadable_sites.append(envelope.site_id)
+        remaining = iter(envelopes)
+        while self._private_key is not None and (batch := list(itertools.islice(remaining, _BATCH_LENGTH))):
+            segments = defaultdict[str, list[_OpenedSegment]](list)
+            for envelope in batch:
+                if envelope.site_id not in self._digests:
+                    self._digests[envelope.site_id] = envelope.update_digest
+                    try:
+                        for name, segment in self._open_segments(envelope, self._private_key).items():
+                            segments[name].append(segment)
+                    except FormatError:
+                        self._unreadable_sites.add(envelope.site_id)
+            for name, sites in segments.items():
+                self._add_streams(name, sites)
 
-    def _add_streams(
-        self, envelope: Envelope, name: str, bound: SecretBound | None, generators: Sequence[StreamGenerator]
-    ) -> None:
-        """Also verify the segment's range proof, or raise `FormatError` if it is invalid."""
-        segment, claim = self.terms.segments[name], envelope.proof_claims.get(name)
-        if claim is None or bound is None:
-            raise FormatError(f"the envelope of site {envelope.site_id} lacks a range proof")
-        streams = [generator.generate_stream(name, segment) for generator in generators]
-        opened = open_claim(
-            name,
-            claim,
-            bound,
+    def _open_segments(self, envelope: Envelope, private_key: X25519PrivateKey) -> dict[str, _OpenedSegment]:
+        """Record the site's weight and classes, or raise `FormatError` if the envelope is invalid."""
+        contents, segments = open_envelope(self.terms, envelope, private_key), {}
+        self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
+        if contents.encoder_part != "none" and not contents.classes.allows_single_site:
+            self._smallest_encoder_sum = 2
+        generators = list(map(StreamGenerator, contents.seeds))
+        for name in {ENCODER_SEGMENT, *envelope.tasks}:
+            self._classes[name].append(contents.classes)
+            claim, bound = envelope.proof_claims.get(name), contents.bounds.get(name)
+            if claim is None or bound is None:
+                raise FormatError(f"the envelope of site {envelope.site_id} lacks a range proof")
+            validate_claim(name, claim, bound, get_residue_type(self.terms.segments[name].bits).itemsize)
+            segments[name] = _OpenedSegment(envelope.site_id, claim, bound, generators)
+        return segments
+
+    def _add_streams(self, name: str, sites: Sequence[_OpenedSegment]) -> None:
+        """Also verify the range proofs of the segment `name`."""
+        segment, claims = self.terms.segments[name], [site.claim for site in sites]
+        trials = Trials(name, [claim.challenge for claim in claims], segment.length - segment.packed_length)
+        pad_terms, selected, pad_streams = get_pad_terms(name, segment), [], []
+        for index, site in enumerate(sites):
+            for generator, sums in zip(site.generators, self._sums, strict=True):
+                stream = generator.generate_stream(name, segment)
+                if name in sums:
+                    sums[name] += stream
+                else:
+                    sums[name] = stream.copy()
+                selected.append(trials.select_values(index, stream[segment.packed_length : segment.length]))
+                pad_streams.append(generator.generate_stream(*pad_terms))
+        opened, have_digests = open_claims(
+            trials,
+            claims,
+            [site.bound for site in sites],
             holder_index=self._index,
-            streams=[stream[segment.packed_length : segment.length] for stream in streams],
-            pad_streams=[
-                generator.generate_stream(*get_pad_terms(name, segment)) for generator in generators
-            ],
+            selected=align_stream(np.array(selected).reshape(len(sites), len(self._sums), -1), segment),
+            pad_streams=np.array(pad_streams).reshape(len(sites), len(self._sums), -1),
         )
-        if not is_bound_proven(opened, claim, bound.exponent):
-            self._out_of_range_sites.add(envelope.site_id)
-        for stream, sums in zip(streams, self._sums, strict=True):
-            if name in sums:
-                sums[name] += stream
-            else:
-                sums[name] = stream.copy()
+        are_proven = check_bounds(opened, claims, [site.bound.exponent for site in sites])
+        for site, has_digests, is_proven in zip(sites, have_digests, are_proven, strict=True):
+            if not has_digests:
+                self._unreadable_sites.add(site.site_id)
+            elif not is_proven:
+                self._out_of_range_sites.add(site.site_id)
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""
@@ -129,14 +163,14 @@ class HeldRound:
         is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_weights, quorum)
         if is_encoder_withheld:
             released.remove(ENCODER_SEGMENT)
-        first_sums, second_sums = self._sums
+        shares = {name: create_share(*(sums[name] for sums in self._sums)) for name in released}
         return Answer(
             site_id=self._site_id,
             round_number=self.terms.round_number,
             sealed_set_hash=sealed_set_hash,
             shares={
-                name: memoryview(create_share(first_sums[name], second_sums[name]).tobytes())
-                for name in released
+                name: memoryview(align_stream(share, self.terms.segments[name]).tobytes())
+                for name, share in shares.items()
             },
             is_encoder_withheld=is_encoder_withheld,
             tasks_below_minimum=below_minimum,

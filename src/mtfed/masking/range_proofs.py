@@ -20,7 +20,7 @@ from typing import Any
 import blake3
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, Residues, count_zero_bits
 from mtfed.protocol.base import Buffer, encode
@@ -39,6 +39,7 @@ _TASK_TRIAL_COUNT = 16
 _DIGEST_SIZE = 32
 _PAD_CHECK_DIVISOR = 4
 """One of this many trials opens its pads."""
+_PAD_OFFSETS = np.arange(2)
 
 
 @functools.lru_cache(maxsize=64)
@@ -69,13 +70,11 @@ def create_proof(
     pads[np.arange(trial_count), orders % 2] -= width
     masked_pads = sum(pad_streams, pads.ravel()).tobytes()
     challenge = _compute_challenge(sum(streams, residues), masked_pads)
-    trials = _Trials(name, challenge, len(residues))
-    sums = trials.draw_values(residues) + width // 2 + pads[trials.summed, 0]
-    choices = (sums >= width).astype(np.uint8).tobytes()
-    openings = [
-        trials.open_values(stream, pad_stream, choices).tobytes()
-        for stream, pad_stream in zip(streams, pad_streams, strict=True)
-    ]
+    trials = Trials(name, [challenge], len(residues))
+    values = trials.draw_values(trials.select_values(0, residues)[None, None])[0, 0]
+    choices = (values + width // 2 + pads[trials.summed[0], 0] >= width).astype(np.uint8).tobytes()
+    selected = np.array([[trials.select_values(0, stream) for stream in streams]])
+    openings = [row.tobytes() for row in trials.open_values(selected, np.array([pad_streams]), [choices])[0]]
     first, second, third = map(_compute_digest, openings)
     proof = RangeProof(masked_pads=masked_pads, choices=choices, opening_digests=(first, second, third))
     return proof, [SecretBound(exponent=exponent, missing_opening=opening) for opening in openings]
@@ -83,12 +82,9 @@ def create_proof(
 
 def validate_proof(name: str, proof: RangeProof, item_size: int) -> None:
     """Raise `FormatError` unless `proof` has the form of one for residues of `item_size` bytes."""
-    trial_count = _get_trial_count(name)
-    pad_check_count = trial_count // _PAD_CHECK_DIVISOR
     if (
-        len(proof.masked_pads) != 2 * trial_count * item_size
-        or len(proof.choices) != trial_count - pad_check_count
-        or max(proof.choices) > 1
+        len(proof.masked_pads) != 2 * _get_trial_count(name) * item_size
+        or not _are_choices_valid(name, proof.choices)
         or {len(digest) for digest in proof.opening_digests} != {_DIGEST_SIZE}
     ):
         raise FormatError(f"the range proof of {name or 'the encoder'} is malformed")
@@ -99,47 +95,72 @@ def create_claim(
 ) -> ProofClaim:
     challenge = _compute_challenge(masked_residues, proof.masked_pads)
     pads = np.frombuffer(proof.masked_pads, masked_residues.dtype)
-    trials = _Trials(name, challenge, len(masked_residues))
+    trials = Trials(name, [challenge], len(masked_residues))
+    selected = trials.select_values(0, masked_residues)
     return ProofClaim(
         challenge=challenge,
         choices=proof.choices,
         opening_digests=proof.opening_digests,
-        masked_opening=trials.open_values(masked_residues, pads, proof.choices).tobytes(),
+        masked_opening=trials.open_values(selected[None, None], pads[None, None], [proof.choices]).tobytes(),
         exponent_limit=exponent_limit,
     )
 
 
-def open_claim(
-    name: str,
-    claim: ProofClaim,
-    bound: SecretBound,
+def validate_claim(name: str, claim: ProofClaim, bound: SecretBound, item_size: int) -> None:
+    """Raise `FormatError` unless `open_claims` can take them for residues of `item_size` bytes."""
+    size = (2 * _get_trial_count(name) - len(claim.choices)) * item_size
+    has_size = len(claim.masked_opening) == len(bound.missing_opening) == size
+    if not has_size or not _are_choices_valid(name, claim.choices):
+        raise FormatError(f"the range proof of {name or 'the encoder'} is malformed")
+
+
+def open_claims(
+    trials: "Trials",
+    claims: Sequence[ProofClaim],
+    bounds: Sequence[SecretBound],
     *,
     holder_index: int,
-    streams: Sequence[Residues],
-    pad_streams: Sequence[Residues],
-) -> Residues:
-    """Unmask the trials with a key holder's two streams. Raise `FormatError` if the site misstates one."""
-    trials = _Trials(name, claim.challenge, len(streams[0]))
-    openings = [bound.missing_opening] + [
-        trials.open_values(stream, pad_stream, claim.choices).tobytes()
-        for stream, pad_stream in zip(streams, pad_streams, strict=True)
+    selected: Residues,
+    pad_streams: Residues,
+) -> tuple[Residues, list[bool]]:
+    """Unmask the trials with a key holder's two streams of each claim. See `Trials.open_values`.
+
+    Return a row of values for each claim, and whether its site has stated the digests of all three openings.
+    """
+    openings = trials.open_values(selected, pad_streams, [claim.choices for claim in claims])
+    indexes = [(holder_index + offset) % KEY_HOLDER_COUNT for offset in range(KEY_HOLDER_COUNT)]
+    have_digests = [
+        list(map(_compute_digest, (bound.missing_opening, pair[0].tobytes(), pair[1].tobytes())))
+        == [claim.opening_digests[index] for index in indexes]
+        for claim, bound, pair in zip(claims, bounds, openings, strict=True)
     ]
-    for index, opening in enumerate(openings, holder_index):
-        has_digest = _compute_digest(opening) == claim.opening_digests[index % KEY_HOLDER_COUNT]
-        if not has_digest or len(opening) != len(claim.masked_opening):
-            raise FormatError(f"the range proof of {name or 'the encoder'} does not fit its seeds")
-    terms = np.frombuffer(b"".join([claim.masked_opening, *openings]), streams[0].dtype).reshape(4, -1)
-    return np.asarray(terms[0] - terms[1] - terms[2] - terms[3])
+    masked = _stack_rows([claim.masked_opening for claim in claims], openings.dtype)
+    missing = _stack_rows([bound.missing_opening for bound in bounds], openings.dtype)
+    return masked - missing - openings[:, 0] - openings[:, 1], have_digests
 
 
-def is_bound_proven(opened: Residues, claim: ProofClaim, exponent: int) -> bool:
-    """Return whether the values of `open_claim` show the bound `2 ** exponent`, within its limit."""
-    width, sum_count = _get_width(exponent, opened.itemsize), len(claim.choices)
-    modulus, values = 1 << 8 * opened.itemsize, opened[:-sum_count].tolist()
-    pads = map(sorted, zip(values[::2], values[1::2], strict=True))
-    are_pads_valid = all(low < width and (low - width) % modulus == high for low, high in pads)
-    are_sums_valid = int((opened[-sum_count:] + opened.dtype.type(width // 2)).max()) < width
-    return are_pads_valid and are_sums_valid and exponent <= claim.exponent_limit
+def check_bounds(opened: Residues, claims: Sequence[ProofClaim], exponents: Sequence[int]) -> list[bool]:
+    """Return whether each row of `open_claims` shows the bound `2 ** exponent`, within its claim's limit."""
+    widths = np.array([[_get_width(exponent, opened.itemsize)] for exponent in exponents], opened.dtype)
+    pads, sums = np.hsplit(opened, [-len(claims[0].choices)])
+    low, high = np.minimum(pads[:, ::2], pads[:, 1::2]), np.maximum(pads[:, ::2], pads[:, 1::2])
+    are_pads_valid = ((low < widths) & (low - widths == high)).all(axis=1)
+    are_sums_valid = (sums + widths // 2 < widths).all(axis=1)
+    return [
+        is_valid and exponent <= claim.exponent_limit
+        for is_valid, claim, exponent in zip(
+            (are_pads_valid & are_sums_valid).tolist(), claims, exponents, strict=True
+        )
+    ]
+
+
+def _are_choices_valid(name: str, choices: bytes) -> bool:
+    trial_count = _get_trial_count(name)
+    return len(choices) == trial_count - trial_count // _PAD_CHECK_DIVISOR and not choices.strip(b"\0\1")
+
+
+def _stack_rows(rows: Sequence[bytes], dtype: DTypeLike) -> NDArray[Any]:
+    return np.frombuffer(b"".join(rows), dtype).reshape(len(rows), -1)
 
 
 def _get_trial_count(name: str) -> int:
@@ -159,42 +180,48 @@ def _compute_challenge(masked_residues: Residues, masked_pads: Buffer) -> bytes:
     return _compute_digest(encode(("mtfed range proof 1", masked_pads, masked_residues.data.cast("B"))))
 
 
-def _expand_challenge(challenge: bytes, purpose: str, size: int) -> bytes:
-    return blake3.blake3(challenge + purpose.encode()).digest(size)
+def _expand_challenges(challenges: Sequence[bytes], purpose: bytes, size: int, dtype: str) -> NDArray[Any]:
+    return _stack_rows([blake3.blake3(challenge + purpose).digest(size) for challenge in challenges], dtype)
 
 
-class _Trials:
-    """What `challenge` opens of a segment that has `length` residues."""
+class Trials:
+    """What each of `challenges` opens of a segment that has `length` residues.
 
-    def __init__(self, name: str, challenge: bytes, length: int) -> None:
+    The first axis of every array is that of `challenges`, so that a batch shares each NumPy call.
+    """
+
+    def __init__(self, name: str, challenges: Sequence[bytes], length: int) -> None:
         count, value_count = _get_trial_count(name), length - CHECKSUM_LENGTH
-        order = np.frombuffer(_expand_challenge(challenge, "trials", 8 * count), "<u8").argsort(kind="stable")
-        self._checked, self.summed = (
-            order[: count // _PAD_CHECK_DIVISOR],
-            order[count // _PAD_CHECK_DIVISOR :],
-        )
+        order = _expand_challenges(challenges, b"trials", 8 * count, "<u8").argsort(kind="stable")
+        check_count = count // _PAD_CHECK_DIVISOR
+        self.summed, sum_count = order[:, check_count:], count - check_count
+        self._checked_pads = (2 * order[:, :check_count, None] + _PAD_OFFSETS).reshape(len(challenges), -1)
         self._has_coordinates = name == ENCODER_SEGMENT and value_count > 0
-        data = _expand_challenge(
-            challenge, "values", len(self.summed) * (4 if self._has_coordinates else value_count)
-        )
-        self._selection: NDArray[Any]
         if self._has_coordinates:
-            self._selection = np.frombuffer(data, "<u4") % value_count
+            self._selection = _expand_challenges(challenges, b"values", 4 * sum_count, "<u4") % value_count
         else:
-            signs = (np.frombuffer(data, np.int8) & 1) * 2 - 1
-            self._selection = signs.reshape(len(self.summed), value_count).astype(np.uint64)
+            signs = (_expand_challenges(challenges, b"values", sum_count * value_count, "i1") & 1) * 2 - 1
+            self._selection = signs.reshape(len(challenges), sum_count, value_count).astype(np.uint64)
 
-    def draw_values(self, residues: Residues) -> Residues:
-        """Return coordinates of the encoder, or randomly signed sums of all of a task's terms."""
+    def select_values(self, index: int, residues: Residues) -> Residues:
+        """Return what challenge `index` reads: coordinates of the encoder, or all of a task's terms."""
         if self._has_coordinates:
-            return residues.take(self._selection)
-        return np.asarray(self._selection @ residues[:-CHECKSUM_LENGTH], residues.dtype)
+            return residues.take(self._selection[index])
+        return residues[:-CHECKSUM_LENGTH]
 
-    def open_values(self, residues: Residues, pads: Residues, choices: bytes) -> Residues:
-        """Return the checked pads, and then the sums. It is linear, so it applies to each stream too."""
-        choice_indexes = 2 * self.summed + np.frombuffer(choices, np.uint8)
-        checked_pads = pads.reshape(-1, 2).take(self._checked, axis=0).ravel()
-        opened: Residues = np.concatenate(
-            [checked_pads, self.draw_values(residues) + pads.take(choice_indexes)]
-        )
+    def draw_values(self, selected: Residues) -> Residues:
+        """Return the coordinates, or randomly signed sums of the terms. The axes are as in `open_values`."""
+        if self._has_coordinates:
+            return selected
+        return np.asarray(selected @ self._selection.mT, selected.dtype)
+
+    def open_values(self, selected: Residues, pads: Residues, choices: Sequence[bytes]) -> Residues:
+        """Return the checked pads, and then the sums. It is linear, so it applies to each stream too.
+
+        The axes of the result, `pads` and the `select_values` in `selected` are challenge, stream and value.
+        """
+        indexes = np.concatenate([self._checked_pads, 2 * self.summed + _stack_rows(choices, "u1")], axis=1)
+        row_offsets = np.arange(0, pads.size, pads.shape[2]).reshape(*pads.shape[:2], 1)
+        opened = pads.take(indexes[:, None] + row_offsets)
+        opened[..., self._checked_pads.shape[1] :] += self.draw_values(selected)
         return opened

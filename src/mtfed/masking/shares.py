@@ -8,6 +8,7 @@ Galois ring, whose elements are pairs of residues. A share thus has the size of 
 import functools
 import hashlib
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -31,7 +32,13 @@ def parse_share(data: Buffer, segment: SegmentTerms) -> Residues:
 
 def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
     """Return the AES-CTR stream of `seed` for the segment `name`."""
-    return StreamGenerator(seed).generate_stream(name, segment)
+    return align_stream(StreamGenerator(seed).generate_stream(name, segment), segment)
+
+
+def align_stream(values: Residues, segment: SegmentTerms) -> Residues:
+    """Shift `values` into the highest `segment.bits` of their type. It is linear, so it also aligns a sum."""
+    shift = count_zero_bits(segment.bits)
+    return values * values.dtype.type(1 << shift) if shift else values  # NumPy's shift is slower.
 
 
 class StreamGenerator:
@@ -41,16 +48,16 @@ class StreamGenerator:
         self._encryptor = Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor()
 
     def generate_stream(self, name: str, segment: SegmentTerms) -> Residues:
-        nonce, zeros = _get_cipher_input(name, get_share_size(segment))
+        """Return the stream before `align_stream`."""
+        nonce, zeros, dtype = _get_cipher_input(name, segment)
         self._encryptor.reset_nonce(nonce)
-        stream = np.frombuffer(self._encryptor.update(zeros), get_residue_type(segment.bits))
-        shift = count_zero_bits(segment.bits)
-        return stream * stream.dtype.type(1 << shift) if shift else stream  # NumPy's shift is slower.
+        return np.frombuffer(self._encryptor.update(zeros), dtype)
 
 
 @functools.lru_cache(maxsize=64)
-def _get_cipher_input(name: str, size: int) -> tuple[bytes, bytes]:
-    return hashlib.sha256(name.encode()).digest()[:16], bytes(size)
+def _get_cipher_input(name: str, segment: SegmentTerms) -> tuple[bytes, bytes, np.dtype[Any]]:
+    nonce = hashlib.sha256(name.encode()).digest()[:16]
+    return nonce, bytes(get_share_size(segment)), get_residue_type(segment.bits)
 
 
 def create_share(first_sum: Residues, second_sum: Residues) -> Residues:
