@@ -3,10 +3,8 @@
 from mtfed.coordinator.rounds.collection import Collection
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from tests.site.federation import wait_until
-from tests.support.open_bugs import mark_open_bug
 
 
-@mark_open_bug("the plan is encoded again, which turns downlink_bits from 32 into 32.0")
 async def test_the_plan_hash_of_a_round_without_training_names_the_stored_plan(start_federation, monkeypatch):
     def record_collection(collection, *arguments, **options):
         initialize(collection, *arguments, **options)

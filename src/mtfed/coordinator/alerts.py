@@ -18,6 +18,7 @@ class AlertKind(enum.StrEnum):
     METADATA_STORE = "metadata_store"
     DISK_SPACE = "disk_space"
     OVERLOAD = "overload"
+    PARTIAL_SUMS = "partial_sums"
     ROUND = "round"
 
 

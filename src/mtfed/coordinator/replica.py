@@ -218,7 +218,7 @@ class _Replica:
         repair = BlobRepair(view, history, replicator, retention, alerts)
 
         self._monitor = monitor = SiteMonitor(view, peers)
-        collector = UpdateCollector(history, replicator, peers, workers.jobs)
+        collector = UpdateCollector(history, replicator, peers, workers.jobs, alerts)
         aggregator = Aggregator(history, replicator, collector, alerts, thread_count=thread_count)
         ingest = Ingest(view, history, replicator, peers, metrics)
         answer_ingest = AnswerIngest(view, history, replicator, peers, metrics)

@@ -27,9 +27,9 @@ from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, needs_third_a
 from mtfed.learning.challenger import needs_initial_encoder
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, RoundResult, VersionRecord
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 from mtfed.storage.records import RoundRecord
@@ -140,7 +140,7 @@ class Aggregator:
         self, parent: _Version, record: RoundRecord, receipts: Sequence[Receipt], answers: Sequence[Receipt]
     ) -> Aggregate:
         """Use the first pair of `answers` that agrees. If it is not the first, the third one is wrong."""
-        plan, errors = await self._history.get_plan(record), list[RoundRefusedError]()
+        errors = list[RoundRefusedError]()
 
         def record_other_answer(pair: Sequence[Receipt]) -> None:
             for answer in answers if errors else ():
@@ -150,7 +150,7 @@ class Aggregator:
         for pair in itertools.combinations(answers, min(len(answers), REQUIRED_ANSWER_COUNT)):
             try:
                 aggregate = await self._compute_aggregate(
-                    parent, plan, receipts, pair, record.is_optimizer_reset
+                    parent, record, receipts, pair, record.is_optimizer_reset
                 )
             except RoundRefusedError as error:
                 if needs_third_answer(error):
@@ -225,10 +225,10 @@ class Aggregator:
             result = await self._history.find_result(manifest.round_number)
             assert result is not None, f"the committed round {manifest.round_number} has no result"
             try:
-                plan = await self._history.get_plan(result)
+                await self._history.get_plan(result)  # Without it, the parent need not be loaded.
                 parent = await self._load_version(await self._history.get_version(record.version - 1))
                 aggregate = await self._compute_aggregate(
-                    parent, plan, manifest.receipts, manifest.answers or (), manifest.is_optimizer_reset
+                    parent, result, manifest.receipts, manifest.answers or (), manifest.is_optimizer_reset
                 )
             except (UnavailableError, RoundRefusedError):
                 return None
@@ -248,14 +248,15 @@ class Aggregator:
     async def _compute_aggregate(
         self,
         parent: _Version,
-        plan: RoundPlan,
+        record: RoundRecord | RoundResult,
         receipts: Sequence[Receipt],
         answers: Sequence[Receipt],
         is_optimizer_reset: bool,
     ) -> Aggregate:
+        plan = await self._history.get_plan(record)
         if parent.lacks_optimizer_state and not is_optimizer_reset:
             raise OptimizerStateLostError(f"the optimizer state of version {parent.record.version} is lost")
-        collection = await self._collector.collect_updates(plan, receipts)
+        collection = await self._collector.collect_updates(record, receipts)
         keys = [records.get_update_key(answer) for answer in answers]
         if lost_keys := await self._replicator.repair_blobs(keys, verifies_hash=False):
             raise RoundRefusedError(

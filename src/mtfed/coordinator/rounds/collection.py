@@ -11,12 +11,13 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 
 from mtfed.aggregation.answers import UpdateEnvelopes, extract_envelopes
+from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.peer_api import MAXIMUM_BLOB_SIZE
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
 from mtfed.coordinator.processes.jobs import JobPool
-from mtfed.protocol.base import Struct, decode, encode, hash_bytes
+from mtfed.protocol.base import Digest, Struct, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, UnavailableError
@@ -24,13 +25,14 @@ from mtfed.protocol.manifest import RoundResult
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage.blobs import read_intact_blob
-from mtfed.storage.records import get_update_key
+from mtfed.storage.records import RoundRecord, get_plan_key, get_update_key
 from mtfed.updates.sums import PartialSum, UpdateSum
 
 _MAXIMUM_BATCH_LENGTH = 128
 _MAXIMUM_BATCH_SIZE = 64 * 1024**2
 _MAXIMUM_BATCH_COUNT = 8
 _PEER_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
+_ALERT_ROUND_COUNT = 3
 
 
 class UpdateBatch(Struct, frozen=True, kw_only=True):
@@ -53,16 +55,13 @@ SUMMARIZE_UPDATES = Endpoint("/v1/peer/sums", BatchRequest, UpdateBatch)
 class Collection:
     """What a replica has collected of one round."""
 
-    def __init__(self, layout: Layout, plan: RoundPlan) -> None:
-        self.layout, self.plan = layout, plan
+    def __init__(self, layout: Layout, plan: RoundPlan, plan_hash: Digest) -> None:
+        """`plan_hash` is that of the stored bytes. Encoding `plan` again can give others."""
+        self.layout, self.plan, self.plan_hash = layout, plan, plan_hash
         self.update_sum = UpdateSum(layout, plan)
         self.envelopes: dict[str, UpdateEnvelopes] = {}
         self.tasks: dict[str, asyncio.Task[None]] = {}
         """By site, the task of the last batch that had its update."""
-
-    @functools.cached_property
-    def plan_hash(self) -> str:
-        return hash_bytes(encode(self.plan))
 
     def add_batch(self, receipts: Sequence[Receipt], batch: UpdateBatch) -> list[Receipt]:
         """Return those of `receipts` that `batch` does not cover."""
@@ -72,19 +71,26 @@ class Collection:
 
 
 class UpdateCollector:
-    def __init__(self, history: History, replicator: Replicator, peers: Peers, jobs: JobPool) -> None:
+    def __init__(
+        self, history: History, replicator: Replicator, peers: Peers, jobs: JobPool, alerts: Alerts
+    ) -> None:
         self._history = history
         self._replicator = replicator
         self._peers = peers
         self._jobs = jobs
+        self._alerts = alerts
+        self._fallback_rounds = range(0)
+        """The last consecutive rounds in which no peer has returned a requested partial sum."""
         self._newest: Collection | None = None
         self._slots = asyncio.Semaphore(_MAXIMUM_BATCH_COUNT)
 
-    async def collect_updates(self, plan: RoundPlan, receipts: Sequence[Receipt]) -> Collection:
+    async def collect_updates(
+        self, record: RoundRecord | RoundResult, receipts: Sequence[Receipt]
+    ) -> Collection:
         """Return the round's collection once it has `receipts`. Raise `RoundRefusedError` if one is lost."""
-        collection = self._get_collection(
-            (await self._history.get_definition(plan.base_version)).layout, plan
-        )
+        plan = await self._history.get_plan(record)
+        layout = (await self._history.get_definition(plan.base_version)).layout
+        collection = self._get_collection(layout, plan, get_plan_key(record).digest)
         missing = [receipt for receipt in receipts if not collection.update_sum.contains_update(receipt)]
         local, remote = list[Receipt](), list[Receipt]()
         for receipt in missing:
@@ -110,13 +116,27 @@ class UpdateCollector:
         layout = (await self._history.get_definition(plan.base_version)).layout
         return await self._summarize_local_updates(layout, plan, request.receipts)
 
-    def _get_collection(self, layout: Layout, plan: RoundPlan) -> Collection:
+    def _get_collection(self, layout: Layout, plan: RoundPlan, plan_hash: Digest) -> Collection:
         newest = self._newest
         if newest is not None and newest.plan.round_number > plan.round_number:
-            return Collection(layout, plan)
-        if newest is None or newest.plan != plan:
-            newest = self._newest = Collection(layout, plan)
+            return Collection(layout, plan, plan_hash)
+        if newest is None or newest.plan_hash != plan_hash:
+            newest = self._newest = Collection(layout, plan, plan_hash)
+            if plan.round_number > self._fallback_rounds.stop:
+                self._alerts.update_alert(AlertKind.PARTIAL_SUMS, None)
         return newest
+
+    def _record_fallback(self, round_number: int, error: UnavailableError) -> None:
+        rounds = self._fallback_rounds
+        if round_number < rounds.stop:
+            return
+        start = rounds.start if rounds and round_number == rounds.stop else round_number
+        self._fallback_rounds = range(start, round_number + 1)
+        if len(self._fallback_rounds) == _ALERT_ROUND_COUNT:
+            message = (
+                f"since round {start}, this replica fetches whole updates in place of their sums: {error}"
+            )
+            self._alerts.update_alert(AlertKind.PARTIAL_SUMS, message)
 
     async def _run_in_slot(
         self,
@@ -177,7 +197,8 @@ class UpdateCollector:
                 batch, *_ = await self._peers.call_hedged(
                     functools.partial(request_batch, request=request), required_count=1, size=receipts[0].size
                 )
-            except UnavailableError:
+            except UnavailableError as error:
+                self._record_fallback(collection.plan.round_number, error)
                 await self._add_local_updates(collection, receipts)
                 return
             receipts = collection.add_batch(receipts, batch)

@@ -11,9 +11,9 @@ from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.protocol.errors import ErrorCode, RequestError, RoundRefusedError, UnavailableError
 from mtfed.protocol.masking import Envelope
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
-from mtfed.storage.records import RoundState
+from mtfed.storage.records import RoundRecord, RoundState
 
 _MINIMUM_BATCH_LENGTH = 16
 """A request waits for this many envelopes while the round is open."""
@@ -34,8 +34,8 @@ class EnvelopeRelay:
         if view.round.round_number < request.round_number:
             await view.synchronize_revision()
         self._require_unfinished(request.round_number)
-        plan = await self._history.get_plan(view.round)
-        terms = get_held_terms(plan, site_id)
+        record = view.round
+        terms = get_held_terms(await self._history.get_plan(record), site_id)
         while (
             view.round.state is RoundState.OPEN
             and len(view.receipts) < request.known_count + _MINIMUM_BATCH_LENGTH
@@ -45,7 +45,7 @@ class EnvelopeRelay:
         self._require_unfinished(request.round_number)
         receipts, end = list(view.receipts.values()), request.known_count + self._get_batch_length()
         is_sealed, index = view.round.state is RoundState.SEALED, terms.holder_ids.index(site_id)
-        envelopes = await self._read_envelopes(plan, receipts[request.known_count : end], index)
+        envelopes = await self._read_envelopes(record, receipts[request.known_count : end], index)
         is_complete = is_sealed and request.known_count + len(envelopes) >= len(receipts)
         return EnvelopesResponse(
             envelopes=tuple(envelopes),
@@ -65,10 +65,12 @@ class EnvelopeRelay:
         if record.round_number != round_number or record.state is RoundState.FINISHED:
             raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
 
-    async def _read_envelopes(self, plan: RoundPlan, receipts: list[Receipt], index: int) -> list[Envelope]:
+    async def _read_envelopes(
+        self, record: RoundRecord, receipts: list[Receipt], index: int
+    ) -> list[Envelope]:
         """Return those of the first `receipts` that are collected, so that the key holder never idles."""
         try:
-            collection = await self._collector.collect_updates(plan, receipts[: _BATCH_LENGTH_LIMITS[0]])
+            collection = await self._collector.collect_updates(record, receipts[: _BATCH_LENGTH_LIMITS[0]])
         except RoundRefusedError as error:  # The leader finds that too, once the round is sealed.
             raise UnavailableError(str(error)) from error
         collected = itertools.takewhile(lambda receipt: receipt.site_id in collection.envelopes, receipts)

@@ -60,15 +60,15 @@ class RoundFollower:
                         build_manifest_tree(encode(aggregate.manifest))  # While the leader commits.
                 return
             with contextlib.suppress(RoundRefusedError):  # While the key holders answer.
-                await self._collector.collect_updates(plan, receipts)
+                await self._collector.collect_updates(record, receipts)
             await view.wait_for_change(revision, _CHANGE_TIMEOUT_SECONDS)
 
     async def _add_arriving_updates(self, record: RoundRecord) -> None:
         """Add the updates in batches until the round is sealed, so that few remain to be added then."""
-        view, plan = self._view, await self._history.get_plan(record)
+        view = self._view
 
         async def collect_batch(receipts: list[Receipt]) -> None:
-            await self._collector.collect_updates(plan, receipts)
+            await self._collector.collect_updates(record, receipts)
             self._metrics.early_updates.inc(len(receipts))
 
         requested_count = 0
