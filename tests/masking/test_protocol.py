@@ -11,7 +11,7 @@ from mtfed.aggregation.answers import combine_answers
 from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS
 from mtfed.masking.envelopes import create_masks, list_protected_tasks
 from mtfed.masking.holder import KeyRing, hash_sealed_set
-from mtfed.masking.range_proofs import create_claim
+from mtfed.masking.range_proofs import create_claims
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, VerificationError
 from mtfed.protocol.masking import ClassCounts, Envelope, KeyHolder, KeyOffer, MaskingTerms, SegmentTerms
@@ -66,7 +66,7 @@ class Round:
         self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}
         digest = hash_bytes(site_id.encode())
         claims = {
-            name: create_claim(name, self.masked[site_id][name], proofs[name], exponent_limit=10)
+            name: create_claims(name, [self.masked[site_id][name]], [proofs[name]], exponent_limits=[10])[0]
             for name in proofs
         }
         self.envelopes[site_id] = [

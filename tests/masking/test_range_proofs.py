@@ -8,7 +8,7 @@ from mtfed.codec.residues import append_checksum
 from mtfed.masking.range_proofs import (
     Trials,
     check_bounds,
-    create_claim,
+    create_claims,
     create_proof,
     get_pad_terms,
     open_claims,
@@ -27,7 +27,7 @@ def prove_values(name, values, exponent, dtype):
         for length in (segment.length, get_pad_terms(name, segment)[1].length)
     )
     proof, bounds = create_proof(name, residues, exponent, streams=streams, pad_streams=pad_streams)
-    claim = create_claim(name, sum(streams, residues), proof, exponent_limit=40)
+    (claim,) = create_claims(name, [sum(streams, residues)], [proof], exponent_limits=[40])
     trials = Trials(name, [claim.challenge], len(residues))
     selected = np.array([[trials.select_values(0, stream) for stream in streams[1:]]])
     opened, have_digests = open_claims(

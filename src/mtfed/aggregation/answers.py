@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from mtfed.codec.residues import Residues, compute_checksum
 from mtfed.masking.holder import hash_sealed_set
-from mtfed.masking.range_proofs import create_claim
+from mtfed.masking.range_proofs import create_claims
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Buffer, Struct, decode
@@ -90,13 +90,19 @@ class UpdateEnvelopes(Struct, frozen=True, array_like=True):
         )
 
 
-def extract_envelopes(update: Update, segments: Mapping[str, tuple[Residues, int]]) -> UpdateEnvelopes:
-    """`update` is validated, and `segments` are the result of `UpdateSum.add_update`."""
-    claims = {
-        name: create_claim(name, residues, update.range_proofs[name], exponent_limit=limit)
-        for name, (residues, limit) in segments.items()
-    }
-    return UpdateEnvelopes(update.envelopes, claims)
+def extract_envelopes(
+    updates: Sequence[Update], segments: Sequence[Mapping[str, tuple[Residues, int]]]
+) -> list[UpdateEnvelopes]:
+    """`updates` are validated, and `segments` has the result of `UpdateSum.add_update` for each."""
+    envelopes = [UpdateEnvelopes(update.envelopes, {}) for update in updates]
+    for name in set().union(*segments):
+        indexes = [index for index, parts in enumerate(segments) if name in parts]
+        residues, limits = zip(*(segments[index][name] for index in indexes), strict=True)
+        proofs = [updates[index].range_proofs[name] for index in indexes]
+        claims = create_claims(name, residues, proofs, exponent_limits=limits)
+        for index, claim in zip(indexes, claims, strict=True):
+            envelopes[index].proof_claims[name] = claim
+    return envelopes
 
 
 def get_answer_size(terms: MaskingTerms) -> int:

@@ -90,20 +90,29 @@ def validate_proof(name: str, proof: RangeProof, item_size: int) -> None:
         raise FormatError(f"the range proof of {name or 'the encoder'} is malformed")
 
 
-def create_claim(
-    name: str, masked_residues: Residues, proof: RangeProof, *, exponent_limit: int
-) -> ProofClaim:
-    challenge = _compute_challenge(masked_residues, proof.masked_pads)
-    pads = np.frombuffer(proof.masked_pads, masked_residues.dtype)
-    trials = Trials(name, [challenge], len(masked_residues))
-    selected = trials.select_values(0, masked_residues)
-    return ProofClaim(
-        challenge=challenge,
-        choices=proof.choices,
-        opening_digests=proof.opening_digests,
-        masked_opening=trials.open_values(selected[None, None], pads[None, None], [proof.choices]).tobytes(),
-        exponent_limit=exponent_limit,
+def create_claims(
+    name: str, segments: Sequence[Residues], proofs: Sequence[RangeProof], *, exponent_limits: Sequence[int]
+) -> list[ProofClaim]:
+    """Return the claim of each of the masked `segments`, which have the same `name`."""
+    pads = [proof.masked_pads for proof in proofs]
+    challenges = list(map(_compute_challenge, segments, pads))
+    trials = Trials(name, challenges, len(segments[0]))
+    selected = np.array([[trials.select_values(*item)] for item in enumerate(segments)])
+    openings = trials.open_values(
+        selected, _stack_rows(pads, selected.dtype)[:, None], [proof.choices for proof in proofs]
     )
+    return [
+        ProofClaim(
+            challenge=challenge,
+            choices=proof.choices,
+            opening_digests=proof.opening_digests,
+            masked_opening=opening.tobytes(),
+            exponent_limit=limit,
+        )
+        for challenge, proof, opening, limit in zip(
+            challenges, proofs, openings, exponent_limits, strict=True
+        )
+    ]
 
 
 def validate_claim(name: str, claim: ProofClaim, bound: SecretBound, item_size: int) -> None:

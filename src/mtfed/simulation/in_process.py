@@ -320,7 +320,8 @@ class InProcessFederation:
         envelopes = []
         for receipt in receipts:
             update = decode(blobs[receipt.digest], Update)
-            envelopes.append((receipt, extract_envelopes(update, update_sum.add_update(receipt, update))))
+            (parts,) = extract_envelopes([update], [update_sum.add_update(receipt, update)])
+            envelopes.append((receipt, parts))
         answers = []
         for index, site_id in enumerate(terms.holder_ids):
             decision = machine.decide_finish(

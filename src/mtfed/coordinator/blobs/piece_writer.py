@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from mtfed.coordinator.processes.jobs import JobPool
+from mtfed.coordinator.processes.jobs import COMPUTE_LOCK, JobPool
 from mtfed.protocol.base import Buffer, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
@@ -79,17 +79,28 @@ class PieceWriter:
 
 
 def _write_pieces(directory: Path, writes: Sequence[PieceWrite], context: RoundPlan | None) -> list[_Outcome]:
-    outcomes: list[_Outcome] = []
-    completed: dict[int, tuple[Path, BlobKey]] = {}
+    outcomes: list[_Outcome] = [None] * len(writes)
+    payloads: dict[int, Buffer] = {}
     for index, write in enumerate(writes):
         try:
             write_range(write.path, write.offset, write.data)
-            outcomes.append(_verify_file(write, write.key, context) if write.key else None)
-        except MtfedError as error:
-            outcomes.append(error)
-        else:
             if write.key:
-                completed[index] = write.path, write.key
+                payloads[index] = _verify_file(write, write.key)
+        except MtfedError as error:
+            outcomes[index] = error
+    if context is not None:
+        with COMPUTE_LOCK:
+            for index, payload in payloads.items():
+                if validator := writes[index].validator:
+                    try:
+                        outcomes[index] = validator(context, payload)
+                    except MtfedError as error:
+                        outcomes[index] = error
+    completed = {
+        index: (write.path, write.key)
+        for index, write in enumerate(writes)
+        if write.key and not isinstance(outcomes[index], MtfedError)
+    }
     try:
         adopt_files(directory, dict(completed.values()))
     except StorageError as error:
@@ -98,8 +109,8 @@ def _write_pieces(directory: Path, writes: Sequence[PieceWrite], context: RoundP
     return outcomes
 
 
-def _verify_file(write: PieceWrite, key: BlobKey, plan: RoundPlan | None) -> UpdateSummary | None:
-    """A file that needs no validation can be larger than the memory."""
+def _verify_file(write: PieceWrite, key: BlobKey) -> Buffer:
+    """Return the whole file if it has a validator. Any other can be larger than the memory."""
     payload = write.data
     if write.offset:
         with translate_write_errors(write.path), write.path.open("rb", buffering=0) as file:
@@ -108,4 +119,4 @@ def _verify_file(write: PieceWrite, key: BlobKey, plan: RoundPlan | None) -> Upd
         digest = hash_bytes(payload)
     if digest != key.digest:
         raise RequestError(ErrorCode.DIGEST_MISMATCH, f"the data for blob {key} has hash {digest}")
-    return write.validator(plan, payload) if write.validator and plan else None
+    return payload

@@ -12,6 +12,12 @@ from typing import Any, cast
 from mtfed.coordinator.processes.channel import PING_FRAME, Channel, read_frame, write_frame
 from mtfed.protocol.base import Buffer, T
 
+COMPUTE_LOCK = threading.Lock()
+"""A job holds it around its NumPy calls, and never around a write to the disk.
+
+Each call releases the GIL, so two threads that compute at once take over twice the CPU time.
+"""
+
 _THREAD_COUNT = 8
 """In each process, so that waits for the disk overlap."""
 _ID_SIZE = 8

@@ -16,7 +16,7 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.peer_api import MAXIMUM_BLOB_SIZE
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
-from mtfed.coordinator.processes.jobs import JobPool
+from mtfed.coordinator.processes.jobs import COMPUTE_LOCK, JobPool
 from mtfed.protocol.base import Digest, Struct, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.endpoint import Endpoint
@@ -33,6 +33,8 @@ _MAXIMUM_BATCH_SIZE = 64 * 1024**2
 _MAXIMUM_BATCH_COUNT = 8
 _PEER_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
 _ALERT_ROUND_COUNT = 3
+_CLAIM_BATCH_LENGTH = 32
+"""These updates share the NumPy calls for their range claims, and hold `COMPUTE_LOCK` together."""
 
 
 class UpdateBatch(Struct, frozen=True, kw_only=True):
@@ -212,10 +214,17 @@ def _split_batches(receipts: Sequence[Receipt]) -> Iterator[Sequence[Receipt]]:
 
 def _summarize_updates(layout: Layout, directory: Path, receipts: bytes, context: RoundPlan) -> bytes:
     """Take and return encoded messages, which cost a tenth of pickled ones."""
-    update_sum, envelopes = UpdateSum(layout, context), {}
-    for receipt in decode(receipts, list[Receipt]):
-        if (payload := read_intact_blob(directory, get_update_key(receipt))) is not None:
-            segments = update_sum.add_update(receipt, update := decode(payload, Update))
+    update_sum, envelopes = UpdateSum(layout, context), dict[str, UpdateEnvelopes]()
+    requested = decode(receipts, list[Receipt])
+    for start in range(0, len(requested), _CLAIM_BATCH_LENGTH):
+        with COMPUTE_LOCK:
+            updates, segments = {}, []
+            for receipt in requested[start : start + _CLAIM_BATCH_LENGTH]:
+                if (payload := read_intact_blob(directory, get_update_key(receipt))) is not None:
+                    updates[receipt.site_id] = update = decode(payload, Update)
+                    segments.append(update_sum.add_update(receipt, update))
             if context.masking is not None:
-                envelopes[receipt.site_id] = extract_envelopes(update, segments)
+                envelopes.update(
+                    zip(updates, extract_envelopes(list(updates.values()), segments), strict=True)
+                )
     return encode(UpdateBatch(partial_sum=update_sum.get_partial_sum(), envelopes=envelopes))
