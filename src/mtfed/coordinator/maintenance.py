@@ -17,6 +17,7 @@ from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.rounds.admission import AdmissionQueue
 from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.learning.served_metrics import list_task_alerts
@@ -47,6 +48,7 @@ class Maintenance:
     _retention: BlobRetention
     _ingests: Sequence[Ingest]
     _follower: RoundFollower
+    _admission: AdmissionQueue
     _alerts: Alerts
 
     def __post_init__(self) -> None:
@@ -73,6 +75,7 @@ class Maintenance:
 
     async def _repeat_on_round_change(self, job: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
+            await self._admission.wait_for_deliveries()
             record = self._view.round
             await _retry_job(job)
             while self._view.round is record:

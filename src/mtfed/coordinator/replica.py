@@ -264,6 +264,7 @@ class _Replica:
             retention,
             (ingest, answer_ingest),
             follower,
+            self._admission,
             alerts,
         )
 

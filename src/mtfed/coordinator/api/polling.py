@@ -42,6 +42,9 @@ _MINIMUM_OPENING_WAIT_SECONDS, _MAXIMUM_OPENING_WAIT_SECONDS = 0.1, 2.0
 """It also waits while its step is on the link. The maximum is half of a site's shortest timeout."""
 _MAXIMUM_WAITING_SITE_COUNT = 500
 """Opening a larger round takes longer than a second poll, so it only overlaps the step's download."""
+_MAXIMUM_OVERLAPPING_SITE_COUNT = 1500
+"""A still larger round opens after the step has arrived, and its planning would delay the response's end."""
+_SHORT_STEP_SECONDS = 0.15
 _LONG_HEARTBEAT_SECONDS = HEARTBEAT_SECONDS + 2
 """For those larger federations, whose rounds are longer. A site's timeout is at least 2 s longer still."""
 
@@ -80,10 +83,9 @@ class Polling:
         is_due = view.round.state is RoundState.FINISHED and view.get_seconds_to_next_round() == 0
         if not (is_due and response.artifacts and response.assignment is None):
             return None
-        step_seconds = compute_transfer_seconds(
-            len(response.artifacts.step), request.uplink_kilobits_per_second or math.inf
-        )
-        deadline = now + min(step_seconds, _MAXIMUM_OPENING_WAIT_SECONDS)
+        if len(view.sites) > _MAXIMUM_OVERLAPPING_SITE_COUNT:
+            return None
+        deadline = now + min(_get_step_seconds(request, response.artifacts), _MAXIMUM_OPENING_WAIT_SECONDS)
         if len(view.sites) <= _MAXIMUM_WAITING_SITE_COUNT:
             deadline = max(deadline, view.round_changed_at + _OPENING_WAIT_SECONDS)
         return deadline if deadline - now >= _MINIMUM_OPENING_WAIT_SECONDS else None
@@ -135,7 +137,7 @@ class Polling:
 
     async def _wait_for_change(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         view, arrival_time = self._view, time.monotonic()
-        settings, tags = view.settings, view.tags
+        settings, tags, arrival_version = view.settings, view.tags, view.round.latest.version
         while settings is view.settings and tags is view.tags:
             if view.round.is_idle and request.requested_round > view.round.round_number:
                 await self._end_idling()
@@ -148,12 +150,16 @@ class Polling:
             if record is view.round and not await view.round_changed.wait(remaining_seconds):
                 break
             self._check_access(site.site_id)
-        # Any read since the arrival makes the response linearizable, so waiting polls share one.
-        await view.synchronize_revision(since=arrival_time)
-        await self._admission.wait_for_turn()  # One change of the round ends all polls.
-        latest = view.round.latest
-        can_attach = self._can_attach_artifacts(site, request, latest)
-        artifacts = await self._find_artifacts(latest) if can_attach else None
+        is_delivery = view.round.latest.version > arrival_version
+        with self._admission.track_delivery() if is_delivery else contextlib.nullcontext():
+            # Any read since the arrival makes the response linearizable, so waiting polls share one.
+            await view.synchronize_revision(since=arrival_time)
+            latest = view.round.latest
+            can_attach = self._can_attach_artifacts(site, request, latest)
+            artifacts = await self._find_artifacts(latest) if can_attach else None
+            await self._admission.wait_for_turn()  # One change of the round ends all polls.
+            if artifacts and _get_step_seconds(request, artifacts) < _SHORT_STEP_SECONDS:
+                await self._admission.wait_for_turn()  # The slow links start first, and all end together.
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         masking = await self._find_held_terms(site)
@@ -232,6 +238,10 @@ class Polling:
         if view.round.quorums is None:  # The first round waits for its sites.
             return None
         return view.get_seconds_to_next_round()
+
+
+def _get_step_seconds(request: PollRequest, artifacts: VersionArtifacts) -> float:
+    return compute_transfer_seconds(len(artifacts.step), request.uplink_kilobits_per_second or math.inf)
 
 
 def _get_transfer_size(response: PollResponse) -> int:

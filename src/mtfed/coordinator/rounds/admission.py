@@ -1,11 +1,16 @@
 """Admission control: an overload makes the sites' requests wait, and delays nothing else."""
 
 import asyncio
+import contextlib
 import time
 from collections import deque
+from collections.abc import Iterator
+
+from mtfed.runtime.signals import Signal
 
 _TIMEOUT_FACTOR = 4
 _TIMEOUT_LIFETIME_SECONDS = 120.0
+_DELIVERY_TIMEOUT_SECONDS = 2.0
 
 
 class AdmissionQueue:
@@ -22,6 +27,8 @@ class AdmissionQueue:
             deque[tuple[float, asyncio.Future[None]]](),
         )
         self._is_scheduled = False
+        self._delivery_count = 0
+        self._deliveries_ended = Signal()
         self.site_timeout = SiteTimeout()
 
     async def wait_for_turn(self, *, is_upload: bool = False) -> None:
@@ -31,6 +38,23 @@ class AdmissionQueue:
             self._is_scheduled = True
             loop.call_soon(self._grant_turns)
         await turn
+
+    @contextlib.contextmanager
+    def track_delivery(self) -> Iterator[None]:
+        """Enclose the creation of a response to a poll that has waited for a commit."""
+        self._delivery_count += 1
+        try:
+            yield
+        finally:
+            self._delivery_count -= 1
+            if not self._delivery_count:
+                self._deliveries_ended.notify_waiters()
+
+    async def wait_for_deliveries(self) -> None:
+        """Let the polls that a commit has ended go first, before work that grows with the site count."""
+        await asyncio.sleep(0)  # The same notification resumes them and the caller.
+        if self._delivery_count:
+            await self._deliveries_ended.wait(_DELIVERY_TIMEOUT_SECONDS)
 
     def get_longest_wait_seconds(self) -> float:
         now = time.monotonic()

@@ -153,6 +153,7 @@ class RoundDriver:
         if len(label_counts) < transitions.get_required_site_count(previous, settings, is_masked=is_masked):
             return
         quorums = view.compute_next_quorums()
+        await self._admission.wait_for_deliveries()
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
         self._holder_history.adopt_wrong_answers(previous.wrong_answers)
@@ -161,8 +162,6 @@ class RoundDriver:
         if is_masked and key_holders is None:
             return
         definition = await history.get_definition(base.version)
-        # Planning blocks the event loop, so the commit's polls go first.
-        await self._admission.wait_for_turn()
         context = self._monitor.get_context()
         with _translate_plan_errors():
             plan = transitions.plan_next_round(

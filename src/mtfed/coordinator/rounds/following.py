@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
 
 from mtfed.coordinator.blobs.history import History
@@ -31,7 +32,7 @@ class RoundFollower:
     _collector: UpdateCollector
     _aggregator: Aggregator
     _metrics: Metrics
-    _batches: set[asyncio.Task[None]] = field(default_factory=set)
+    _tasks: set[asyncio.Task[None]] = field(default_factory=set)
 
     async def follow_round(self) -> None:
         record = self._view.round
@@ -43,6 +44,11 @@ class RoundFollower:
         else:
             await self._aggregate_sealed_round(record)
 
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        """Its failure costs only time."""
+        self._tasks.add(task := create_shared_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+
     async def _aggregate_sealed_round(self, record: RoundRecord) -> None:
         view = self._view
         if (plan := await self._history.find_plan(record)) is None:
@@ -53,6 +59,8 @@ class RoundFollower:
                 view.get_sorted_receipts(),
                 view.list_answers_by_revision(),
             )
+            # The waiting polls each need a read since their arrival, which then does not delay the step.
+            self._start_task(view.synchronize_revision())
             if not needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers)):
                 if not self._election.is_leader:
                     with contextlib.suppress(RoundRefusedError):
@@ -76,8 +84,7 @@ class RoundFollower:
             if len(view.receipts) - requested_count >= BATCH_LENGTH:
                 receipts, requested_count = list(view.receipts.values())[requested_count:], len(view.receipts)
                 # The aggregation repeats a batch that has failed.
-                self._batches.add(task := create_shared_task(collect_batch(receipts)))
-                task.add_done_callback(self._batches.discard)
+                self._start_task(collect_batch(receipts))
                 await view.round_changed.wait(_BATCH_INTERVAL_SECONDS)
             else:
                 await view.wait_for_change(view.revision, _CHANGE_TIMEOUT_SECONDS)
