@@ -130,6 +130,7 @@ def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
     """Return the sites of each process.
 
     The key holders are among the fastest sites, and must not wait for the GIL behind the others' uploads.
+    They are also far apart in the order of the site IDs, so a process of adjacent sites has at most one.
     """
     groups = [[invited] for invited in sites if invited.site.is_real]
     rates = {item.site.site_id: item.site.link.uplink_kilobits_per_second or math.inf for item in sites}
@@ -144,7 +145,10 @@ def _group_sites(sites: Sequence[InvitedSite]) -> list[list[InvitedSite]]:
             if not invited.site.is_real and (rates[invited.site.site_id] == highest_rate) is is_fastest
         ]
         process_count = min(-(-len(emulated) // group_size), count_usable_cpus())
-        groups += (emulated[index::process_count] for index in range(process_count))
+        groups += (
+            emulated[index * len(emulated) // process_count : (index + 1) * len(emulated) // process_count]
+            for index in range(process_count)
+        )
     return groups
 
 
