@@ -215,7 +215,7 @@ class Trials:
     def select_values(self, index: int, residues: Residues) -> Residues:
         """Return what challenge `index` reads: coordinates of the encoder, or all of a task's terms."""
         if self._has_coordinates:
-            return residues.take(self._selection[index])
+            return np.asarray(residues.take(self._selection[index]))
         return residues[:-CHECKSUM_LENGTH]
 
     def draw_values(self, selected: Residues) -> Residues:
@@ -231,6 +231,6 @@ class Trials:
         """
         indexes = np.concatenate([self._checked_pads, 2 * self.summed + _stack_rows(choices, "u1")], axis=1)
         row_offsets = np.arange(0, pads.size, pads.shape[2]).reshape(*pads.shape[:2], 1)
-        opened = pads.take(indexes[:, None] + row_offsets)
+        opened: Residues = pads.take(indexes[:, None] + row_offsets)
         opened[..., self._checked_pads.shape[1] :] += self.draw_values(selected)
         return opened
