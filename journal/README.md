@@ -199,6 +199,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An independent reading of the changed tests](changed-tests-review.md)
 - [The checker reported the release of an outdated head](checker-blamed-an-outdated-head.md)
 - [The checker took an overtaken probe for a site that went back](checker-blamed-an-overtaken-probe.md)
+- [Class labels with only 0 and 1 were stored as booleans](classes-stored-as-booleans.md)
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
@@ -350,6 +351,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [An outage halved the predicted risk for good](miscalibrated-after-an-outage.md)
 - [Cells that the import misread](misread-cells.md)
+- [OMOP and FHIR results lost their meaning](misread-standard-results.md)
 - [A missed export undid the next one's corrections](missed-export-undid-corrections.md)
 - [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
 - [The monitor checked a version that was not served](monitor-checked-unapproved-version.md)
@@ -511,11 +513,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A truncated record of a revocation was accepted](truncated-admin-record.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
+- [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
 - [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
+- [Unknown visit concepts, classes and dispositions had silent defaults](unknown-visits-and-dispositions.md)
 - [A head was `fresh` on an encoder or a definition that it was not fitted to](unmarked-heads.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
 - [The unmeasured cells of an unpivoted table become events](unmeasured-cells-became-events.md)

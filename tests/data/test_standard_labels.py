@@ -24,7 +24,6 @@ from tests.data.standard_records import (
     create_visit,
     format_instant,
 )
-from tests.support.open_bugs import create_open_case
 
 
 @pytest.fixture
@@ -77,7 +76,7 @@ def test_intensive_care_within_a_fatal_stay_is_no_survived_stay(
     "column",
     [
         "visit_type_concept_id",
-        create_open_case("discharged_to_concept_id", reason="'Still patient' is read only as a visit's type"),
+        "discharged_to_concept_id",
     ],
 )
 def test_an_ongoing_stay_has_no_length(target, column):
@@ -111,9 +110,7 @@ def test_a_stable_platelet_count_in_two_units_is_no_sepsis(target, value, unit):
         assert True not in target.derive_values("sepsis_onset")
 
 
-@pytest.mark.parametrize(
-    "local_code", ["21", create_open_case("20", reason="any source value is read as a US claim code")]
-)
+@pytest.mark.parametrize("local_code", ["21", "20"])
 def test_a_discharge_home_is_no_death_whatever_its_local_code(target, local_code):
     visit = create_visit(discharged_to_concept_id=581476, discharged_to_source_value=local_code)
     with accept_refusal("discharged_to"):
@@ -121,9 +118,7 @@ def test_a_discharge_home_is_no_death_whatever_its_local_code(target, local_code
         assert target.derive_values("mortality") == [False]
 
 
-@pytest.mark.parametrize(
-    "concept_id", [PATIENT_DIED, create_open_case(32218, reason="'Expired' is not among the fatal concepts")]
-)
+@pytest.mark.parametrize("concept_id", [PATIENT_DIED, 32218])
 def test_a_fatal_disposition_without_a_death_row_is_a_death(target, concept_id):
     target.import_omop(visit_occurrence=[create_visit(discharged_to_concept_id=concept_id)])
     assert target.derive_values("mortality") == [True]
@@ -133,7 +128,7 @@ def test_a_fatal_disposition_without_a_death_row_is_a_death(target, concept_id):
     "death",
     [
         {"deceasedDateTime": format_instant(DISCHARGE)},
-        create_open_case({"deceasedBoolean": True}, reason="Patient.deceasedBoolean is not read"),
+        {"deceasedBoolean": True},
     ],
 )
 def test_a_deceased_patient_is_no_survivor_without_a_warning(target, death):
@@ -159,7 +154,7 @@ def test_a_death_in_the_first_week_has_no_other_class(target, discharge, death):
     assert {row["integer_value"] for row in labels if row["subject_id"] == 1} <= {DIED}
 
 
-@pytest.mark.parametrize("last_class", [2, create_open_case(1, reason="0 and 1 are stored as booleans")])
+@pytest.mark.parametrize("last_class", [2, 1])
 def test_class_indexes_stay_numbers_if_the_first_file_lacks_the_higher_classes(target, tmp_path, last_class):
     rows = "".join(f"{subject},{DISCHARGE},{index}\n" for subject, index in enumerate((0, 1, last_class)))
     (path := tmp_path / "stage.csv").write_text("subject_id,prediction_time,integer_value\n" + rows)

@@ -24,7 +24,6 @@ from tests.data.standard_records import (
     create_visit,
 )
 from tests.support.exports import write_fhir_export
-from tests.support.open_bugs import create_open_case, mark_open_bug
 
 
 @pytest.fixture
@@ -32,10 +31,7 @@ def target(tmp_path):
     return ImportTarget(tmp_path)
 
 
-OTHER_INPATIENT_CONCEPTS = [
-    create_open_case(concept_id, reason="a visit concept outside a fixed list is an outpatient visit")
-    for concept_id in (8971, 8920, 581382, 581384)
-]
+OTHER_INPATIENT_CONCEPTS = [8971, 8920, 581382, 581384]
 IDENTIFIER = {"system": "http://hospital.example/record-number", "value": "52"}
 
 
@@ -52,7 +48,7 @@ def test_each_inpatient_visit_concept_gives_an_admission(target, concept_id):
 
 @pytest.mark.parametrize(
     ("system", "code"),
-    [("v3-ActCode", "IMP"), create_open_case("v2-0004", "I", reason="an unknown class is outpatient")],
+    [("v3-ActCode", "IMP"), ("v2-0004", "I")],
 )
 def test_each_inpatient_encounter_class_gives_an_admission(target, system, code):
     with accept_refusal(system):
@@ -60,9 +56,7 @@ def test_each_inpatient_encounter_class_gives_an_admission(target, system, code)
         assert count_admissions(target) == 1
 
 
-@pytest.mark.parametrize(
-    "is_linked", [False, create_open_case(True, reason="the subjects of partOf are not compared")]
-)
+@pytest.mark.parametrize("is_linked", [False, True])
 def test_a_newborns_stay_within_the_mothers_is_an_admission(target, is_linked):
     elements = {"partOf": create_reference("Encounter/stay")} if is_linked else {}
     birth = create_encounter("birth", subject=create_reference("Patient/2"), **elements)
@@ -70,7 +64,7 @@ def test_a_newborns_stay_within_the_mothers_is_an_admission(target, is_linked):
     assert count_admissions(target) == 2
 
 
-@pytest.mark.parametrize("is_contained", [False, create_open_case(True, reason="contained is not read")])
+@pytest.mark.parametrize("is_contained", [False, True])
 def test_a_result_that_its_report_contains_is_imported(target, is_contained):
     result = create_observation(valueInteger=4)
     separate = [result, create_report(["Observation/result"])]
@@ -83,8 +77,8 @@ def test_a_result_that_its_report_contains_is_imported(target, is_contained):
     "elements",
     [
         {},
-        create_open_case({"subject": {"identifier": IDENTIFIER}}, reason="a subject needs a reference"),
-        create_open_case({"start": None}, reason="a period without a start gives no event"),
+        {"subject": {"identifier": IDENTIFIER}},
+        {"start": None},
     ],
 )
 def test_an_encounter_is_imported_or_reported_as_skipped(target, elements):
@@ -93,7 +87,7 @@ def test_an_encounter_is_imported_or_reported_as_skipped(target, elements):
         assert target.read_stored_rows("HOSPITAL_DISCHARGE") or "skipped" in output.lower()
 
 
-@pytest.mark.parametrize("suffix", [".ndjson", create_open_case(".json", reason="other files are ignored")])
+@pytest.mark.parametrize("suffix", [".ndjson", ".json"])
 def test_each_file_of_a_fhir_export_is_read_or_named(target, tmp_path, suffix):
     export = write_fhir_export(tmp_path / "export", [create_patient(), create_observation(valueInteger=1)])
     name = f"Observation.001{suffix}"
@@ -122,7 +116,7 @@ def test_a_predicate_may_list_many_codes_in_one_regular_expression(target, tmp_p
     assert outcome == [True]
 
 
-@pytest.mark.parametrize("year", ["1981", create_open_case("1,981", reason="a year is read as digits only")])
+@pytest.mark.parametrize("year", ["1981", "1,981"])
 def test_a_year_of_birth_may_have_a_thousands_separator(target, year):
     try:
         target.import_omop(person=[{"person_id": 1, "gender_concept_id": 8532, "year_of_birth": year}])
@@ -132,7 +126,6 @@ def test_a_year_of_birth_may_have_a_thousands_separator(target, year):
     assert outcome == [1981]
 
 
-@mark_open_bug("only an unused line whose local_code looks like a date is reported")
 def test_a_mapping_line_that_matches_no_code_is_reported(tmp_path):
     events = [(subject, NOW, code, 80) for subject in range(30) for code in ("HR", "AGE", "VENTILATOR")]
     (directory := write_meds(tmp_path, events)).joinpath("metadata").mkdir(exist_ok=True)
@@ -140,3 +133,11 @@ def test_a_mapping_line_that_matches_no_code_is_reported(tmp_path):
     with accept_refusal("VENTILATER"), warnings.catch_warnings(record=True, action="always") as caught:
         load_features(directory, [FeatureSpec(code=code) for code in ("HR", "AGE", "VENT")])
         assert any("VENTILATER" in str(item.message) for item in caught)
+
+
+def test_an_import_reports_each_unused_mapping_line(target, tmp_path):
+    lines = "local_code,code\nOUTCOME_COPY,\nhr,PULSE\nSEX//F,GENDER//F\nKREA,CREATININE\n"
+    (path := tmp_path / "mapping.csv").write_text(lines)
+    events = f"subject_id,time,code,numeric_value\n1,{NOW},HR,80\n1,{NOW},SEX,F\n"
+    output = " ".join(target.import_text(events, "--mapping", path).split())
+    assert "has lines for 'KREA', 'OUTCOME_COPY', which no usable event has" in output

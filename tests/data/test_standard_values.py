@@ -20,7 +20,7 @@ from tests.data.standard_records import (
     format_instant,
 )
 from tests.support.exports import create_concept
-from tests.support.open_bugs import create_open_case, mark_open_bug
+from tests.support.open_bugs import mark_open_bug
 
 
 @pytest.fixture
@@ -33,9 +33,7 @@ REFUTED = {"system": f"{HL7}condition-ver-status", "code": "refuted"}
 KNOWN_ABSENT = {"system": SNOMED, "code": "410516002"}
 
 
-@pytest.mark.parametrize(
-    "is_defined", [True, create_open_case(False, reason="an unknown unit concept is dropped silently")]
-)
+@pytest.mark.parametrize("is_defined", [True, False])
 def test_a_weight_in_pounds_keeps_a_unit(target, is_defined):
     weights = [
         create_measurement(time, measurement_concept_id=3025315, unit_concept_id=unit, value_as_number=value)
@@ -48,7 +46,7 @@ def test_a_weight_in_pounds_keeps_a_unit(target, is_defined):
 
 @pytest.mark.parametrize(
     "coding",
-    [{}, create_open_case(create_concept(f"{HL7}v3-NullFlavor", "UNK"), reason="NullFlavor gives a code")],
+    [{}, create_concept(f"{HL7}v3-NullFlavor", "UNK")],
 )
 def test_two_tests_with_an_unknown_coding_are_named_by_their_texts(target, coding):
     names = "Chloride", "Glucose"
@@ -56,7 +54,7 @@ def test_two_tests_with_an_unknown_coding_are_named_by_their_texts(target, codin
     assert sorted(row["code"] for row in target.read_stored_rows()) == [f"TEXT//{name}" for name in names]
 
 
-@pytest.mark.parametrize("numerator", [3, create_open_case(0, reason="a numerator of 0 counts as absent")])
+@pytest.mark.parametrize("numerator", [3, 0])
 def test_a_ratio_is_not_stored_as_its_denominator(target, numerator):
     ratio = {"numerator": {"value": numerator}, "denominator": {"value": 100}}
     target.import_fhir(create_observation(valueRatio=ratio))
@@ -64,7 +62,6 @@ def test_a_ratio_is_not_stored_as_its_denominator(target, numerator):
     assert row["numeric_value"] != 100
 
 
-@mark_open_bug("the comparator of a ratio's numerator is dropped")
 def test_a_titer_below_the_limit_keeps_its_comparator(target):
     ratio = {"numerator": {"value": 1, "comparator": "<"}, "denominator": {"value": 40}}
     target.import_fhir(create_observation(valueRatio=ratio))
@@ -74,7 +71,7 @@ def test_a_titer_below_the_limit_keeps_its_comparator(target):
 
 @pytest.mark.parametrize(
     "codings",
-    [[REFUTED, KNOWN_ABSENT], create_open_case([KNOWN_ABSENT, REFUTED], reason="only the first is read")],
+    [[REFUTED, KNOWN_ABSENT], [KNOWN_ABSENT, REFUTED]],
 )
 def test_a_refuted_condition_is_no_event_in_any_order_of_codings(target, codings):
     elements = {"recordedDate": format_instant(COLLECTION), "verificationStatus": {"coding": codings}}
@@ -82,9 +79,7 @@ def test_a_refuted_condition_is_no_event_in_any_order_of_codings(target, codings
     assert target.list_known_times(SEPSIS_CODE) == []
 
 
-@pytest.mark.parametrize(
-    "values", [[0.8], create_open_case([8.0, 0.8], reason="the OMOP reader ignores a table's _delta_log")]
-)
+@pytest.mark.parametrize("values", [[0.8], [8.0, 0.8]])
 def test_an_overwritten_delta_table_gives_only_its_current_rows(target, tmp_path, values):
     for value in values:
         table = pl.DataFrame([create_measurement(value_as_number=value)]).to_arrow()

@@ -44,7 +44,7 @@ class LabelWriter:
         shards.zone = shards.zone or event_zone
         has_events = pl.col("subject_id").is_in(self.event_subjects["subject_id"].implode())
         is_binary_label = _LABEL.is_in([0.0, 1.0])
-        kind = pl.struct("unit", "is_float", EVENT_ROLE, is_binary=is_binary_label, has_events=has_events)
+        kind = pl.struct("unit", "is_numeric", EVENT_ROLE, is_binary=is_binary_label, has_events=has_events)
         tables, label_count, unmatched_count = [], 0, 0
         for frame in self.files.iterate_labels(task):
             tables.append(frame.filter(kind.is_first_distinct()))
@@ -55,7 +55,7 @@ class LabelWriter:
         examples = pl.concat(tables)
         non_binary = examples.remove(is_binary_label)
         is_duration = bool(examples[EVENT_ROLE].count())
-        is_binary = not (examples["is_float"].any() or non_binary.height or is_duration)
+        is_binary = not (examples["is_numeric"].any() or non_binary.height or is_duration)
         if shards.index.height:
             stored = shards.read_shard(shards.index["name"][0]).rows
             has_flags, has_floats = (name in stored and bool(stored[name].count()) for name in _EVENT_COLUMNS)
@@ -75,7 +75,7 @@ class LabelWriter:
             raise DataError(
                 f"{self.history.locate_row(non_binary)} has the label {non_binary['label'][0]:g}, but the "
                 f"stored {task} labels are binary. To change the type, delete labels/{task} and import all "
-                "of its labels"
+                "of its labels. For classes, name the column integer_value"
             )
         if not is_binary:
             units = examples.unique("unit", keep="first", maintain_order=True)

@@ -6,6 +6,7 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
+from mtfed.data.inspection.codes import format_unused_lines
 from mtfed.data.labels.codes import is_named_like_task, list_column_names
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.reader import MedsReader
@@ -88,7 +89,8 @@ def stage_rules(
     rules = replace(rules, stated=add_stated_statuses(stored or DataRules(), statuses).stated)
     if rules != stored:
         writer.write_file(RULES_FILE, format_rules(rules, directory / RULES_FILE))
-    return [
+    unused_codes = [line.local_code for line in mapping.list_unused_lines(codes)]
+    return [format_unused_lines(unused_codes)] * bool(unused_codes) + [
         f"code {code!r} holds the labels of task {task}, so it is not used as a feature"
         for proposal in rules.proposed[proposal_count:]
         for code, task in proposal.label_codes.items()

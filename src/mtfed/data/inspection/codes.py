@@ -4,12 +4,14 @@ A site may lack a whole department and have other tests, so absent codes alone a
 none remains. Local codes that resemble the absent ones are the evidence of a missing mapping.
 """
 
+import difflib
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.data.inspection.findings import COHORT_SUBJECT_COUNT, MINIMUM_DEFECT_COUNT, Finding, format_codes
 from mtfed.data.inspection.profiling import Profile
 from mtfed.data.meds.directory import MAPPING_FILE
+from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.vocabulary import find_similar_codes, get_family_prefix
 
 _SUFFICIENT_CODE_COUNT = 10
@@ -17,14 +19,38 @@ _RENAMED_FRACTION_LIMIT = 0.4
 _ABSENT_FRACTION_LIMIT = 0.8
 _WARNING_FRACTION = 0.2
 _LISTED_COUNT = 100
+_COMPARED_CODE_COUNT = 200
 
 
 def inspect_codes(profile: Profile) -> Iterator[Finding]:
     if profile.unknown_mapped_codes:
         codes = format_codes(profile.unknown_mapped_codes)
         yield Finding(f"{MAPPING_FILE} maps to {codes}, which the schema lacks")
+    yield from _inspect_unused_lines(profile)
     yield from _inspect_absent_codes(profile, has_value=True)
     yield from _inspect_absent_codes(profile, has_value=False)
+
+
+def _inspect_unused_lines(profile: Profile) -> Iterator[Finding]:
+    """Find the unused lines that leave a code of the schema without events, or resemble an unmapped code."""
+    if profile.subjects.height < COHORT_SUBJECT_COUNT or not profile.mapping.rules:
+        return
+    matcher, present_indexes = CodeMatcher(profile.features), set(profile.codes["code_index"])
+    candidates = [code for code, _ in profile.unmatched_event_counts.most_common(_COMPARED_CODE_COUNT)]
+    local_codes = [
+        line.local_code
+        for line in profile.mapping.list_unused_lines(profile.readings["local_code"].unique())
+        if line.code
+        and (index := matcher.find_index(line.code)) is not None
+        and (index not in present_indexes or difflib.get_close_matches(line.local_code, candidates, 1, 0.85))
+    ]
+    if local_codes:
+        yield Finding(format_unused_lines(local_codes))
+
+
+def format_unused_lines(local_codes: Collection[str]) -> str:
+    codes = format_codes(sorted(set(local_codes)), _LISTED_COUNT)
+    return f"{MAPPING_FILE} has lines for {codes}, which no usable event has; correct or delete them"
 
 
 def _inspect_absent_codes(profile: Profile, *, has_value: bool) -> Iterator[Finding]:

@@ -140,6 +140,19 @@ class CodeMapping:
             if rule.code and is_selected(key, rule)
         }
 
+    def list_unused_lines(self, local_codes: Iterable[str]) -> list[MappingRecord]:
+        """List the lines for none of `local_codes`, or of the codes that a specimen or a result extends.
+
+        A verified line may confirm that a code is absent.
+        """
+        keys = set(map(self.get_key, local_codes)) if self.rules else set()
+
+        def is_used(code: str) -> bool:
+            return self.get_key(code) in keys or ("//" in code and is_used(code.rpartition("//")[0]))
+
+        lines = (line for line in self.list_records() if not (line.is_verified or line.is_pinned))
+        return [line for line in lines if not is_used(line.local_code)]
+
     def list_rules(self) -> list[MappingRule]:
         return [rule for spellings in self.rules.values() for rule in spellings.values()]
 

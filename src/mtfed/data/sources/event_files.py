@@ -11,7 +11,7 @@ from mtfed.data.sources.event_parser import HAS_NUMBER, EventParser
 from mtfed.data.sources.files import SourceContext, SourceFile, format_path
 from mtfed.data.sources.result_cells import FLAG_OR_LITERS, list_liter_codes, select_result_facts, select_unit
 from mtfed.data.sources.roles import ColumnRoles
-from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_COLUMNS, REPORT_CODE
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_COLUMNS, REPORT_CODE, StandardTable
 from mtfed.data.sources.tables import SourceTable, open_source_table
 from mtfed.data.sources.time_columns import select_instant, select_local_time
 from mtfed.protocol.errors import DataError
@@ -52,8 +52,12 @@ class EventFiles:
         parser = EventParser(self._context, table, layout, file)
         for cells in table.iterate_frames(layout.used_indexes, layout.other_indexes):
             frame = parser.parse_frame(cells)
-            self._observe_codes(file, frame.remove(pl.col("name").is_in([REPORT_CODE, EMPTY_RECORD_CODE])))
+            events = frame.remove(pl.col("name").is_in([REPORT_CODE, EMPTY_RECORD_CODE]))
+            self._observe_codes(file, events)
             file.stage_frame(frame.select(_STAGED_COLUMNS))
+            file.summary.imported_row_count -= frame.height - events.height
+        if isinstance(table, StandardTable):
+            file.summary.diagnostics |= table.report.summary.diagnostics
         file.finish_reading()
         parser.raise_questions()
         file.summary.unused_columns = [table.header[index] for index in layout.other_indexes]

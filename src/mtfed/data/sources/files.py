@@ -78,7 +78,7 @@ class ImportedFile:
             rows = file.scan_rows().select("identifier", "line").collect()
             rows = rows.join(erased, "identifier", "semi").with_columns(example=pl.lit(""))
             record_remark(self.summary, "skipped: the patient was erased", rows, "example")
-            self.summary.imported_row_count -= rows.height
+            self.summary.imported_row_count = max(self.summary.imported_row_count - rows.height, 0)
 
     def check_corrections(self, corrections: pl.DataFrame) -> None:
         """Each row of `corrections` changes the `stored_number`. Raise `DataError` if one is suspect."""

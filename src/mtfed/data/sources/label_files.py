@@ -45,7 +45,7 @@ _STAGED_COLUMNS = (
     "subject_id",
     "name",
     "unit",
-    "is_float",
+    "is_numeric",
     EVENT_ROLE,
     "^(?:number|time)_.*$",
 )
@@ -120,7 +120,7 @@ class LabelFiles:
         return file.summary
 
     def iterate_labels(self, task: str) -> Iterator[pl.DataFrame]:
-        """Yield `LABEL_FACTS`, `identifier`, `label`, `unit`, `EVENT_ROLE` and `is_float`, of its column."""
+        """Yield `LABEL_FACTS`, `identifier`, `label`, `unit`, `EVENT_ROLE` and `is_numeric`."""
         is_date, offset = pl.col("time_kind") == DATE, pl.col("time_offset")
         is_end = is_date & (self._context.options.prediction_date == "end")
         for file, spelling in self.tasks[task].spellings:
@@ -131,7 +131,7 @@ class LabelFiles:
                     "subject_id",
                     "identifier",
                     "unit",
-                    "is_float",
+                    "is_numeric",
                     EVENT_ROLE,
                     prediction_time=subtract_offset(
                         pl.when(is_end).then(time + END_OF_DAY).otherwise(time), offset
@@ -218,7 +218,9 @@ def _select_fields(
             f"ignore a column, pass --rename COLUMN=. For an event's flag, pass --rename COLUMN={EVENT_ROLE}"
         )
     event_index = table.find_column(EVENT_ROLE)
-    task_index, float_index = table.find_column("task"), table.find_column("float_value")
+    task_index = table.find_column("task")
+    numeric_indexes = {table.find_column(name) for name in ("float_value", "integer_value")}
+    numbers = [value for index, value in zip(value_indexes, values, strict=True) if index in numeric_indexes]
     return cells.select(
         "line",
         "^[0-9]+$",
@@ -227,7 +229,7 @@ def _select_fields(
         name=pl.lit(task) if task_index is None else select_cell(task_index),
         value=pl.coalesce(*values, pl.lit("")),
         event_text=pl.lit(None, pl.String) if event_index is None else select_cell(event_index),
-        is_float=~is_missing(select_cell(float_index if float_index in value_indexes else None)),
+        is_numeric=pl.coalesce(*numbers, pl.lit(None, pl.String)).is_not_null(),
     )
 
 

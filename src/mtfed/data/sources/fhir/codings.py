@@ -3,7 +3,7 @@
 import functools
 import re
 
-from mtfed.data.sources.fhir.resources import Concept, Reference
+from mtfed.data.sources.fhir.resources import Coding, Concept, Reference
 
 _VOCABULARIES = {
     "LOINC": ("loinc.org", "2.16.840.1.113883.6.1"),
@@ -21,6 +21,9 @@ _VOCABULARIES = {
     "ICD10PCS": ("cms.gov/medicare/coding/icd10", "2.16.840.1.113883.6.4"),
 }
 _NAMES = {system: name for name, systems in _VOCABULARIES.items() for system in systems}
+_NULL_SYSTEM = re.compile(r"(?i)(?:nullflavor|data-absent-reason|2\.16\.840\.1\.113883\.5\.1008)/?$")
+"""Such a coding states that there is no code."""
+_SYSTEM_VERSION = re.compile(r"\|.*|(?<=snomed\.info/sct)/\d.*")
 _SYSTEM_PREFIX = re.compile(r"^(?:https?://(?:www\.)?|urn:oid:)")
 _REFERENCE = re.compile(r"(?:urn:(?:uuid|oid):|(?:.*/)?(?P<type>[A-Z][A-Za-z]+)/)?(?P<id>[^/?]+)")
 _VERSION_SUFFIX = re.compile(r"/_history/[^/]*$")
@@ -30,16 +33,26 @@ _VERSION_SUFFIX = re.compile(r"/_history/[^/]*$")
 def _name_system(system: str) -> str:
     """A local system is named by the last part of its URL."""
     key = _SYSTEM_PREFIX.sub("", system.strip().rstrip("/"))
-    return _NAMES.get(key.lower(), key.rpartition("/")[2] or "LOCAL")
+    return _NAMES.get(_SYSTEM_VERSION.sub("", key.lower()), key.rpartition("/")[2] or "LOCAL")
+
+
+@functools.cache
+def _is_null_system(system: str) -> bool:
+    return bool(_NULL_SYSTEM.search(system))
+
+
+def list_codings(concept: Concept | None) -> list[Coding]:
+    return [item for item in concept.coding if not _is_null_system(item.system)] if concept else []
 
 
 def list_codes(concept: Concept | None) -> list[str]:
     """List each standard code of `concept`, or else its first local one, or else its text."""
     if concept is None:
         return []
-    pairs = [(_name_system(item.system), item.code.strip()) for item in concept.coding if item.code]
+    codings = list_codings(concept)
+    pairs = [(_name_system(item.system), item.code.strip()) for item in codings if item.code]
     pairs = [pair for pair in pairs if pair[0] in _VOCABULARIES] or pairs[:1]
-    if not pairs and (text := get_text(concept)):
+    if not pairs and (text := get_text(Concept(codings, concept.text))):
         return [f"TEXT//{text}"]
     return list(dict.fromkeys(f"{name}//{code}" for name, code in pairs))
 
@@ -52,12 +65,15 @@ def get_text(concept: Concept | None) -> str:
     """Return the words of a concept that is a result, without SNOMED's tag such as `(qualifier value)`."""
     if concept is None:
         return ""
-    texts = [*(item.display for item in concept.coding), concept.text, *list_plain_codes(concept)]
+    texts = [*(item.display for item in list_codings(concept)), concept.text]
+    texts += [*(item.display for item in concept.coding), *list_plain_codes(concept)]
     return re.sub(r" \((?:qualifier value|finding)\)$", "", next(filter(None, texts), "").strip())
 
 
 @functools.lru_cache(maxsize=1 << 16)
 def _parse_reference(text: str, resource_type: str) -> str:
+    if text.startswith("#"):  # The `id` of a contained resource is unique only within its container.
+        return ""
     if not (match := _REFERENCE.fullmatch(_VERSION_SUFFIX.sub("", text))):
         raise ValueError(f"the reference {text[:100]!r} names no resource by its id")
     return match["id"] if match["type"] in (None, resource_type) else ""

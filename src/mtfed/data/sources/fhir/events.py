@@ -11,14 +11,40 @@ from mtfed.data.sources.standard.table import AT_END, REPORT_CODE
 
 ERROR_STATUS = "entered-in-error"
 
-_UNDONE_STATUSES = ("planned", "draft", "preparation", "intended", "proposal", "plan", "differential")
+_UNDONE_STATUSES = (
+    "planned",
+    "draft",
+    "preparation",
+    "intended",
+    "proposal",
+    "plan",
+    "option",
+    "differential",
+)
 _GENDERS = {"female": codes.FEMALE, "male": codes.MALE}
-_ENCOUNTER_KINDS = {
-    **dict.fromkeys(("IMP", "ACUTE", "NONAC", "OBSENC", "SS", "INPATIENT"), codes.HOSPITAL),
-    **dict.fromkeys(("EMER", "EMERGENCY"), codes.EMERGENCY),
+_INTERPRETATIONS = {
+    "POS": "Positive",
+    "NEG": "Negative",
+    "DET": "Detected",
+    "ND": "Not detected",
+    "RR": "Reactive",
+    "NR": "Non-reactive",
+    "S": "Susceptible",
+    "R": "Resistant",
 }
-_INTENSIVE_CARE = {"305351004", "309904001", "ICU"}
-"""SNOMED's admission to such a unit and the unit itself, and HL7's location."""
+_VERIFICATION_STATUSES = {
+    **{name: name for name in (ERROR_STATUS, "refuted", "differential")},
+    "723510000": ERROR_STATUS,
+    "410516002": "refuted",
+    "410594000": "refuted",
+    **{name: name for name in ("unconfirmed", "provisional", "confirmed")},
+    "410605003": "confirmed",
+    "410515003": "confirmed",
+    "415684004": "provisional",
+}
+"""By priority. The numbers are SNOMED's."""
+STANDARD_STATUSES = ["", "unknown", "unconfirmed", "triaged", "onleave"]
+"""Those of FHIR R4 that are unknown in a table."""
 
 
 class Event(NamedTuple):
@@ -53,35 +79,16 @@ def iterate_patient_events(patient: resources.Patient) -> Iterator[Event]:
         yield Event(_GENDERS[patient.gender], "")
     if patient.deceased_date_time:
         yield Event(codes.DEATH, patient.deceased_date_time)
-
-
-def describe_encounter(encounter: resources.Encounter) -> tuple[str, str, str, str, bool, bool, bool]:
-    """Return the columns of `ENCOUNTER_SCHEMA` from `status` on. An end is planned until it is finished."""
-    kind = _ENCOUNTER_KINDS.get(encounter.encounter_class.code.upper(), codes.OUTPATIENT)
-    if encounter.part_of and kind == codes.HOSPITAL:
-        is_intensive = _INTENSIVE_CARE.intersection(list_plain_codes(*encounter.type, encounter.service_type))
-        kind = codes.INTENSIVE_CARE if is_intensive else codes.WARD
-    period, stay = (
-        encounter.period or resources.Period(),
-        encounter.hospitalization or resources.Hospitalization(),
-    )
-    is_open = encounter.status in ("arrived", "triaged", "in-progress", "onleave")
-    dispositions = [*list_plain_codes(stay.discharge_disposition), get_text(stay.discharge_disposition)]
-    return (
-        get_status(encounter.status),
-        kind,
-        period.start,
-        "" if is_open else period.end,
-        bool(stay.admit_source) or encounter.encounter_class.code.upper() in ("", "UNK"),
-        any(map(codes.is_death, dispositions)),
-        bool(encounter.part_of),
-    )
+    elif patient.deceased_boolean:
+        yield Event(codes.UNDATED_DEATH, codes.UNDATED_DEATH_TIME)
 
 
 def iterate_observation_events(observation: resources.Observation) -> Iterator[Event]:
     """A panel's own code is no event, nor is a result that is absent or only ordered."""
     period = observation.effective_period
     time = observation.effective_date_time or observation.effective_instant or _get_start(period)
+    if _has_other_focus(observation):
+        return
     is_retracted = observation.status in (ERROR_STATUS, "cancelled")
     for result in (observation, *observation.component):
         cells = _format_result(result)
@@ -104,15 +111,63 @@ def iterate_observation_events(observation: resources.Observation) -> Iterator[E
 def _format_result(result: resources.Result) -> tuple[str, str, str, str]:
     """Return `numeric_value`, `comparator`, `text_value` and `unit`."""
     if (quantity := result.value_quantity) and quantity.value is not None:
-        return f"{quantity.value:.9g}", quantity.comparator, "", quantity.code or quantity.unit
+        return f"{quantity.value:.9g}", quantity.comparator, "", _get_unit(quantity)
     if result.value_integer is not None:
         return str(result.value_integer), "", "", ""
     if result.value_boolean is not None:
         return "", "", "yes" if result.value_boolean else "no", ""
-    if ratio := result.value_ratio:
-        values = [part.value for part in (ratio.numerator, ratio.denominator) if part and part.value]
-        return "", "", ":".join(f"{value:g}" for value in values), ""
-    return "", "", result.value_string.strip() or get_text(result.value_codeable_concept), ""
+    if (ratio := result.value_ratio) and (text := _join_quantities(":", ratio.numerator, ratio.denominator)):
+        return "", "", text, ""
+    if limits := result.value_range:
+        if text := _join_quantities(" to ", limits.low, limits.high):
+            return "", "", text, ""
+        for comparator, limit in ((">=", limits.low), ("<=", limits.high)):
+            if limit and limit.value is not None:
+                return f"{limit.value:.9g}", comparator, "", _get_unit(limit)
+    text = result.value_string.strip() or get_text(result.value_codeable_concept)
+    findings = (_INTERPRETATIONS.get(code, "") for code in list_plain_codes(*result.interpretation))
+    return "", "", text or next(filter(None, findings), ""), ""
+
+
+def _join_quantities(separator: str, *parts: resources.Quantity | None) -> str:
+    """One number of two is no result."""
+    texts = [f"{part.comparator}{part.value:g}" for part in parts if part and part.value is not None]
+    return separator.join(texts) if len(texts) == len(parts) else ""
+
+
+def _get_unit(quantity: resources.Quantity) -> str:
+    """A numeric `code` is an identifier of another system than UCUM, such as SNOMED CT."""
+    is_identifier = quantity.code.isdigit() and "unitsofmeasure" not in quantity.system
+    return (quantity.unit if is_identifier else "") or quantity.code or quantity.unit
+
+
+def _has_other_focus(observation: resources.Observation) -> bool:
+    """Decide whether the result is that of another person, such as a fetus or a donor."""
+    for focus in observation.focus:
+        target = get_target_id(focus, "Patient")
+        if target and target == get_target_id(observation.subject, "Patient"):
+            return False
+        if (
+            target
+            or not focus.reference
+            or get_target_id(focus, "RelatedPerson")
+            or focus.reference[0] == "#"
+        ):
+            return True
+    return False
+
+
+def iterate_contained_events(
+    container: resources.DiagnosticReport, observation: resources.Observation
+) -> Iterator[Event]:
+    """A contained result has the times of its report, unless it has its own."""
+    if not (observation.effective_date_time or observation.effective_instant or observation.effective_period):
+        observation.effective_date_time = container.effective_date_time
+        observation.effective_period = container.effective_period
+    observation.issued = observation.issued or container.issued
+    if container.status in (ERROR_STATUS, "cancelled"):
+        observation.status = container.status
+    return iterate_observation_events(observation)
 
 
 def format_linked_ids(resource: object) -> str | None:
@@ -140,7 +195,9 @@ def iterate_condition_events(condition: resources.Condition) -> Iterator[Event]:
         condition.recorded_date and categories and categories <= {"problem-list-item", "health-concern"}
     )
     time = condition.onset_date_time or _get_start(condition.onset_period) or condition.recorded_date
-    status = get_status(next(iter(list_plain_codes(condition.verification_status)), ""))
+    stated = [code.lower() for code in list_plain_codes(condition.verification_status)]
+    known = (status for code, status in _VERIFICATION_STATUSES.items() if code in stated)
+    status = get_status(next(known, "") or get_text(condition.verification_status))
     for code in list_codes(condition.code):
         yield Event(code, time, condition.recorded_date, status, None if is_charted else AT_END)
 

@@ -1,5 +1,6 @@
 """Reading the resources of NDJSON files, and the medications that they refer to."""
 
+import codecs
 import contextlib
 import gzip
 import re
@@ -20,12 +21,28 @@ from mtfed.protocol.errors import DataError
 MEDICATIONS_FILE = "metadata/fhir_medications.parquet"
 
 _SUFFIX = re.compile(r"\.(?:ndjson|jsonl)(?:\.gz)?$")
+_OTHER_SUFFIX = re.compile(r"\.(?:(?:nd)?jsonl?|xml|zip|tar|tgz|gz|parquet)\b")
 _MEDICATION_SCHEMA = pl.Schema({"medication_id": pl.String, "code": pl.String})
 
 
-def list_resource_files(directory: Path) -> list[Path]:
-    paths = (path for path in directory.rglob("[!.]*") if _SUFFIX.search(path.name.lower()))
-    return sorted(filter(Path.is_file, paths))
+def list_resource_files(directory: Path) -> tuple[list[Path], list[Path]]:
+    """Return the NDJSON files, and the other files that may have resources."""
+    paths = sorted(filter(Path.is_file, directory.rglob("[!.]*")))
+    readable = [path for path in paths if _SUFFIX.search(path.name.lower()) or _starts_with_resource(path)]
+    others = set(paths).difference(readable)
+    return readable, sorted(path for path in others if _OTHER_SUFFIX.search(path.name.lower()))
+
+
+def _starts_with_resource(path: Path) -> bool:
+    """Decide whether the first line of a `.json` file is a whole resource."""
+    if not path.name.lower().endswith((".json", ".json.gz")):
+        return False
+    try:
+        with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rb") as file:
+            line = file.readline().removeprefix(codecs.BOM_UTF8)
+        return bool(decode_resource(line, resources.Header).resource_type)
+    except (msgspec.DecodeError, RecursionError, EOFError, OSError, zlib.error):
+        return False
 
 
 def decode_resource(content: bytes | msgspec.Raw, resource_type: type[T]) -> T:
@@ -41,7 +58,7 @@ class ResourceFile:
     def translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (msgspec.DecodeError, ValueError) as error:
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise DataError(
                 f"{self.path}, line {self.line_number} is no FHIR R4 resource: {error}"
             ) from error
@@ -55,7 +72,7 @@ class ResourceFile:
             lines = gzip.GzipFile(fileobj=file) if self.path.suffix.lower() == ".gz" else file
             for self.line_number, line in enumerate(lines, 1):
                 if marker in line and not line.isspace():
-                    content = line.removeprefix(b"\xef\xbb\xbf")
+                    content = line.removeprefix(codecs.BOM_UTF8)
                     header = decode_resource(content, resources.Header)
                     if header.resource_type == "Bundle":
                         yield from _iterate_entries(decode_resource(content, resources.Bundle))
@@ -73,7 +90,30 @@ def _iterate_entries(bundle: resources.Bundle) -> Iterator[tuple[resources.Heade
         header.id = header.id or url.rpartition(":")[2]
     names = {url.encode(): f"{header.resource_type}/{header.id}".encode() for url, header, _ in entries}
     for _, header, content in entries:
-        yield header, re.sub(rb'urn:uuid:[^"]+', lambda match: names.get(match[0], match[0]), content)
+        resolved = re.sub(rb'urn:uuid:[^"]+', lambda match: names.get(match[0], match[0]), content)
+        if header.resource_type == "Bundle":
+            yield from _iterate_entries(decode_resource(content, resources.Bundle))
+        yield header, resolved
+
+
+def list_modifiers(content: bytes) -> list[str]:
+    """List each `modifierExtension` and `implicitRules`, which may reverse a resource's meaning."""
+    if b'"modifierExtension"' not in content and b'"implicitRules"' not in content:
+        return []
+    urls, pending = [], [msgspec.json.decode(content)]
+    while pending:
+        if isinstance(element := pending.pop(), list):
+            pending += element
+        elif isinstance(element, dict):
+            pending += element.values()
+            extensions = msgspec.convert(
+                element.get("modifierExtension", []), list[resources.Extension], strict=False
+            )
+            urls += [
+                f"modifierExtension {item.url}" for item in extensions if item.value_boolean is not False
+            ]
+            urls += [f"implicitRules {url}" for url in [element.get("implicitRules")] if url]
+    return urls
 
 
 class Medications:
@@ -120,7 +160,7 @@ class Medications:
     def _list_codes(self, medication: resources.Medication) -> list[str]:
         """A mixture without a code has those of its ingredients."""
         codes = []
-        for ingredient in medication.ingredient:
+        for ingredient in (item for item in medication.ingredient if item.is_active):
             key = get_target_id(ingredient.item_reference, "Medication")
             item = self._resources.get(key)
             codes += list_codes(item.code if item else ingredient.item_codeable_concept) or self._codes.get(

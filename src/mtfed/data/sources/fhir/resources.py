@@ -32,12 +32,23 @@ class Quantity(Element):
     value: float | None = None
     comparator: str = ""
     unit: str = ""
+    system: str = ""
     code: str = ""
+
+
+class Range(Element):
+    low: Quantity | None = None
+    high: Quantity | None = None
 
 
 class Ratio(Element):
     numerator: Quantity | None = None
     denominator: Quantity | None = None
+
+
+class Extension(Element):
+    url: str = ""
+    value_boolean: bool | None = None
 
 
 class Meta(Element):
@@ -49,6 +60,7 @@ class Header(Element):
     resource_type: str = ""
     id: str = ""
     meta: Meta | None = None
+    contained: list[msgspec.Raw] = []
 
 
 class Resource(Header):
@@ -62,6 +74,7 @@ class Patient(Resource):
     gender: str = ""
     birth_date: str = ""
     deceased_date_time: str = ""
+    deceased_boolean: bool = False
 
 
 class Hospitalization(Element):
@@ -93,7 +106,9 @@ class Result(Element):
     value_boolean: bool | None = None
     value_integer: int | None = None
     value_ratio: Ratio | None = None
+    value_range: Range | None = None
     data_absent_reason: Concept | None = None
+    interpretation: list[Concept] = []
 
 
 class Observation(Result):
@@ -101,6 +116,7 @@ class Observation(Result):
     id: str = ""
     status: str = ""
     subject: Reference | None = None
+    focus: list[Reference] = []
     effective_date_time: str = ""
     effective_instant: str = ""
     effective_period: Period | None = None
@@ -110,6 +126,8 @@ class Observation(Result):
 
 
 class DiagnosticReport(Resource):
+    effective_date_time: str = ""
+    effective_period: Period | None = None
     issued: str = ""
     result: list[Reference] = []
 
@@ -138,6 +156,7 @@ class Immunization(Resource):
 class Ingredient(Element):
     item_codeable_concept: Concept | None = None
     item_reference: Reference | None = None
+    is_active: bool = True
 
 
 class Medication(Header):
@@ -154,7 +173,6 @@ class MedicationUse(Resource):
 
     medication_codeable_concept: Concept | None = None
     medication_reference: Reference | None = None
-    contained: list[msgspec.Raw] = []
     intent: str = ""
     do_not_perform: bool = False
     authored_on: str = ""

@@ -16,6 +16,7 @@ from mtfed.protocol.errors import DataError
 
 _SUFFIX = re.compile(r"(?:\.(?:snappy|zstd|gz))?\.(?:parquet|parq|pq)$|\.(?:csv|tsv|txt)(?:\.gz)?$")
 _SHARD_SUFFIX = r"(?:[-_. ]+(?:part|shard|chunk|of)|[-_. ]?\d|[-_. ][a-z]{1,8}\d|(?<=\d)[a-z])*"
+_TABLE_LOGS = {"Delta Lake": "_delta_log", "Iceberg": "metadata/*.metadata.json*", "Hudi": ".hoodie"}
 _OTHER_TABLES = re.compile(r"observation_period|concept_(?:anc|class|rel|syn|meta)|concept_map|_ext\b")
 
 
@@ -34,10 +35,21 @@ def list_table_files(directory: Path, tables: Sequence[str]) -> tuple[dict[str, 
             continue
         matches = (pattern.fullmatch(_SUFFIX.sub("", part)) for part in reversed(parts))
         if (match := next(filter(None, matches), None)) and _SUFFIX.search(parts[-1]):
+            _refuse_versioned_table(path, directory)
             files[match[1]].append(path)
         elif names.search(name := "/".join(parts)) and not _OTHER_TABLES.search(name):
             similar_paths.append(path)
     return files, similar_paths
+
+
+def _refuse_versioned_table(path: Path, directory: Path) -> None:
+    for parent in (parent for parent in path.parents if parent.is_relative_to(directory)):
+        for name, pattern in _TABLE_LOGS.items():
+            if any(parent.glob(pattern)):
+                raise DataError(
+                    f"{parent} is a table of {name}, whose files also hold its removed rows; export its "
+                    "current version as plain Parquet or CSV files"
+                )
 
 
 @contextlib.contextmanager

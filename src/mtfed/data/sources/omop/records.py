@@ -138,10 +138,11 @@ def _list_results(path: Path, cells: pl.DataFrame, vocabulary: Vocabulary) -> li
         vocabulary.find_concepts(path, cells[name]) for name in ("value_as_concept_id", "unit_concept_id")
     )
     answer_code = answers["code"].fill_null(UNKNOWN_PREFIX + answers["concept_id"].cast(pl.String))
+    unit_code = UNKNOWN_PREFIX + units["concept_id"].cast(pl.String)
     text = pl.coalesce("value_as_string", answers["answer"], "value_source_value", answer_code)
     return [
         pl.col("value_as_number").alias("numeric_value"),
         pl.when(pl.col("value_as_number").is_null()).then(text).alias("text_value"),
         pl.col("operator_concept_id").replace_strict(_COMPARATORS, default=None).alias("comparator"),
-        pl.coalesce(units["code"].str.extract("^UCUM//(.*)"), "unit_source_value").alias("unit"),
+        pl.coalesce(units["code"].str.extract("^UCUM//(.*)"), "unit_source_value", unit_code).alias("unit"),
     ]

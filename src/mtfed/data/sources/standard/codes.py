@@ -1,10 +1,9 @@
 """The codes of the events that no terminology names. They are those of MIMIC-IV in MEDS."""
 
-import re
-
 DEATH = "MEDS_DEATH"
 UNDATED_DEATH, UNDATED_DEATH_TIME = "UNDATED_DEATH", "9999-01-01"
 """Without a time, the event would be a feature at every prediction time."""
+UNDATED_DEATH_REMARK = "death without a date, so the templates give the last stay no label"
 HOSPITAL, EMERGENCY, OUTPATIENT, INTENSIVE_CARE, WARD = "hospital", "emergency", "outpatient", "icu", "ward"
 ENCOUNTER_CODES = {
     HOSPITAL: ("HOSPITAL_ADMISSION", "HOSPITAL_DISCHARGE"),
@@ -17,11 +16,3 @@ ENCOUNTER_CODES = {
 FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
 """It accompanies the discharge."""
 FEMALE, MALE = "GENDER//F", "GENDER//M"
-DEATH_PATTERN = (
-    r"(?i)^(?:exp|20|4[012]|371828006|419099009|(?:patient )?(?:died|expired|deceased|dead|death)\b.*|死亡)$"
-)
-"""The discharge dispositions of HL7, US claims and SNOMED CT, and their usual words."""
-
-
-def is_death(disposition: str) -> bool:
-    return bool(re.match(DEATH_PATTERN, disposition))

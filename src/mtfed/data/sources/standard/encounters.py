@@ -11,7 +11,10 @@ from mtfed.data.sources.standard.codes import (
     FATAL_DISCHARGE,
     HOSPITAL,
     OUTPATIENT,
+    WARD,
 )
+from mtfed.data.sources.standard.dispositions import CLAIM_CODES, DIED, ONGOING
+from mtfed.data.sources.standard.report import ReadReport
 from mtfed.data.sources.standard.table import RECORD_COLUMNS
 from mtfed.data.sources.time_columns import TimeParser, select_instant
 from mtfed.data.store.facts import ENCOUNTER_ID
@@ -22,23 +25,27 @@ ENCOUNTER_SCHEMA = pl.Schema(
         **dict.fromkeys(
             ("subject_id", ENCOUNTER_ID, "result_id", "status", "kind", "start", "end"), pl.String
         ),
-        **dict.fromkeys(("may_be_inpatient", "has_died", "is_part"), pl.Boolean),
+        **dict.fromkeys(("may_be_inpatient", "is_part"), pl.Boolean),
+        **dict.fromkeys(("disposition", "unknown_kind", "claim_code"), pl.String),
     }
 )
 """`start` and `end` are text. `may_be_inpatient` states that the encounter has a source of admission or an
-unknown class, and `is_part` that it belongs to another one."""
+unknown class, and `is_part` that it belongs to another one. `unknown_kind` names a class that the reader
+lacks, and `claim_code` is a local disposition that is also one of `CLAIM_CODES`."""
 _LONGEST_VISIT = timedelta(hours=24)
 
 
 def list_encounter_events(
-    encounters: pl.DataFrame, times: TimeParser, *, has_start_keys: bool = False
+    encounters: pl.DataFrame, times: TimeParser, report: ReadReport, *, has_start_keys: bool = False
 ) -> pl.DataFrame:
     """A visit that has become a stay in hospital is also an admission, which is known only at its end.
 
     With `has_start_keys`, the start completes each `result_id`, so that a later export may correct the end.
     """
     kind = pl.col("kind")
-    encounters = encounters.with_columns(pl.col("start", "end").fill_null("")).filter(pl.col("start") != "")
+    encounters = _apply_answers(encounters.with_columns(pl.col("start", "end").fill_null("")), report)
+    report.count_rows("skipped: the visit has no start", encounters.filter(start=""), "end")
+    encounters = encounters.remove(start="")
     parsed = times.parse_column(times.parse_column(encounters, "start", name="time"), "end", name="time")
     order_index = times.dates.resolve_index()
     start, end = (select_instant(prefix, order_index, is_end=False) for prefix in ("start", "end"))
@@ -49,12 +56,17 @@ def list_encounter_events(
     period_end = select_instant("end", order_index, is_end=True)
     is_reversed = period_end + pl.duration(days=is_midnight(end).cast(pl.Int32)) < start
     lacks_end = is_reversed | ((end > now) & (start <= now))
+    report.count_rows("end before the start or in the future, read as none", parsed.filter(lacks_end), "end")
     parsed = parsed.with_columns(end=pl.when(lacks_end).then(pl.lit("")).otherwise("end"))
     duration = end - start
     may_be_stay = ~pl.col("is_part") & (
         (kind == EMERGENCY) | ((kind == OUTPATIENT) & pl.col("may_be_inpatient"))
     )
     encounters = parsed.with_columns(is_stay=(may_be_stay & (duration > _LONGEST_VISIT)).fill_null(False))
+    unknown = encounters.drop_nulls("unknown_kind").remove(pl.col("is_stay") | pl.col("is_part"))
+    is_long = ((duration > _LONGEST_VISIT) & (pl.col("end") != "")).fill_null(False)
+    report.add_questions(unknown.filter(is_long), "unknown_kind", "such a visit is a stay in hospital")
+    report.count_rows("unknown kind of visit, read as outpatient", unknown, "unknown_kind")
     is_stay, ended = pl.col("is_stay"), encounters.filter(pl.col("end") != "")
     start_code, end_code = (
         {name: codes[index] for name, codes in ENCOUNTER_CODES.items()} for index in (0, 1)
@@ -64,7 +76,7 @@ def list_encounter_events(
         (encounters, kind.replace_strict(start_code), "start", None),
         (ended.filter(is_stay), pl.lit(start_code[HOSPITAL]), "start", pl.col("end")),
         (ended, final_kind.replace_strict(end_code), "end", None),
-        (ended.filter("has_died", final_kind == HOSPITAL), pl.lit(FATAL_DISCHARGE), "end", None),
+        (ended.filter(final_kind == HOSPITAL, disposition=DIED), pl.lit(FATAL_DISCHARGE), "end", None),
     )
     columns = (
         "line",
@@ -77,3 +89,23 @@ def list_encounter_events(
         (rows.select(*columns, code=code, time=time, known_time=known) for rows, code, time, known in parts),
         how="vertical_relaxed",
     ).sort("line", maintain_order=True)
+
+
+def _apply_answers(encounters: pl.DataFrame, report: ReadReport) -> pl.DataFrame:
+    """Decide each `unknown_kind` and `claim_code` that has an answer. An ongoing stay loses its `end`."""
+    claim_code = pl.col("claim_code")
+    encounters = encounters.with_columns(question="discharge disposition " + claim_code)
+    may_be_stay = (pl.col("kind") == HOSPITAL) | pl.col("may_be_inpatient") | (pl.col("kind") == EMERGENCY)
+    condition = "it is the code of US claims, in which 20 and 40 to 42 are deaths, and 30 is an ongoing stay"
+    is_inpatient = report.select_answer(pl.col("unknown_kind"))
+    report.add_questions(encounters.filter(may_be_stay | is_inpatient), "question", condition)
+    stated = pl.when(report.select_answer(pl.col("question"))).then(claim_code.replace(CLAIM_CODES))
+    disposition = pl.coalesce("disposition", stated)
+    stay_kind = pl.when("is_part").then(pl.lit(WARD)).otherwise(pl.lit(HOSPITAL))
+    return encounters.with_columns(
+        disposition,
+        end=pl.when(disposition == ONGOING).then(pl.lit("")).otherwise("end"),
+        kind=pl.when(is_inpatient).then(stay_kind).otherwise("kind"),
+        may_be_inpatient=pl.col("may_be_inpatient") & is_inpatient.is_null(),
+        unknown_kind=pl.when(is_inpatient.is_null()).then("unknown_kind"),
+    )

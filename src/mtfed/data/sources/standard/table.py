@@ -1,11 +1,11 @@
 """A file of an OMOP or FHIR export as a table of events, which is parsed like any other."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
 
 import polars as pl
 
 from mtfed.data.sources.roles import ColumnRoles
+from mtfed.data.sources.standard.report import ReadReport
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, RECORD_ID, RECORD_VERSION
 
@@ -30,14 +30,15 @@ EMPTY_RECORD_CODE = "\0empty"
 class StandardTable(SourceTable):
     def __init__(
         self,
-        path: Path,
+        report: ReadReport,
         frames: Iterable[pl.DataFrame],
         measure_progress: Callable[[], tuple[int, int] | None],
         *,
         has_typed_numbers: bool,
     ) -> None:
         """Each of `frames` has `line`. It may also have `RECORD_COLUMNS`."""
-        super().__init__(path, EVENT_COLUMNS, ColumnRoles("events", {}))
+        super().__init__(report.summary.path, EVENT_COLUMNS, ColumnRoles("events", {}))
+        self.report = report
         self._frames, self._measure_progress, self._has_typed_numbers = (
             frames,
             measure_progress,
@@ -60,6 +61,7 @@ class StandardTable(SourceTable):
                     for index, name in enumerate(EVENT_COLUMNS)
                 ),
             )
+        self.report.raise_questions()
 
     def measure_progress(self) -> tuple[int, int] | None:
         return self._measure_progress()
