@@ -33,6 +33,23 @@ def test_changed_rows_take_half_a_byte_per_weight_and_the_others_stay_bit_identi
     assert np.array_equal(decoded[:, BIAS_INDEX:], path[:, BIAS_INDEX:])
 
 
+@pytest.mark.parametrize("factor", [-3.0, 0.01])
+def test_a_row_along_the_changes_before_it_takes_no_bytes_per_weight(factor):
+    parent = draw_path(0)
+    path = parent.copy()
+    path[:2] += 0.1 * draw_path(1)[:2]
+    path[3] = factor * (path - parent)[:2].sum(0)
+    path[4] += 0.1 * draw_path(2)[4]
+    path[5] = factor * (path - parent)[4]
+    decoded, data = transfer_path(path, parent)
+    assert len(data) < 0.54 * path[:3].size
+    for index in (3, 5):
+        assert np.square(decoded[index] - path[index]).sum() < 0.04 * np.square(path[index]).sum()
+    assert np.array_equal(decoded[2], path[2]) and np.array_equal(
+        decoded[:, BIAS_INDEX:], path[:, BIAS_INDEX:]
+    )
+
+
 def test_the_rounding_has_no_bias():
     parent = draw_path(0)
     path = parent + 0.1 * draw_path(1)

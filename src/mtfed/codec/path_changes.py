@@ -1,5 +1,7 @@
 """A step's linear paths: each row as a rounded change of the parent's. See journal/round-bytes.md."""
 
+import math
+import struct
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -18,6 +20,11 @@ _CHANGE_WIDTH = 4
 _FIRST_WIDTH = 8
 """For a row that was zero, such as the inputs' mean, which no later round corrects."""
 _EXACT_WIDTH = 32
+_RELATIVE_MODE, _DERIVED_MODE = 1, 2
+"""A derived row, such as the gradient's direction, is a multiple of the summed changes of the rows before it,
+back to the last derived one."""
+_MAXIMUM_DERIVED_ERROR = 0.05
+"""Relative to the energy that a rounded row would send. The changes' own rounding gives 1 to 3%."""
 
 
 def encode_path_changes(
@@ -28,18 +35,29 @@ def encode_path_changes(
     for task in sorted(paths):
         path = np.ascontiguousarray(paths[task], "<f4")
         parent = _get_parent_path(parent_paths or {}, task, path.shape)
+        decoded, changes = parent.copy(), np.zeros_like(parent[:1, WEIGHT_INDEXES]).ravel()
         for index, (row, parent_row) in enumerate(zip(path, parent, strict=True)):
-            weights, parent_weights = row[WEIGHT_INDEXES], parent_row[WEIGHT_INDEXES]
-            is_relative = sum_squares(weights - parent_weights) < sum_squares(weights)
-            values = weights - parent_weights if is_relative else weights
-            width = _CHANGE_WIDTH if parent_weights.any() else _FIRST_WIDTH
-            width = (_EXACT_WIDTH if parent_paths is None else width) if values.any() else 0
-            yield bytes([is_relative, width]) + row[BIAS_INDEX:].tobytes()
-            if width:
-                seed = b"/".join([dither_seed, task.encode(), str(index).encode()])
-                yield encode_small_tensors(
-                    _get_row_geometry(len(values)), values, width=width, dither_seed=seed
-                )
+            width = _CHANGE_WIDTH if parent_row[WEIGHT_INDEXES].any() else _FIRST_WIDTH
+            width = _EXACT_WIDTH if parent_paths is None else width
+            seed = b"/".join([dither_seed, task.encode(), str(index).encode()])
+            yield (data := _encode_row(row, parent_row, changes, width=width, dither_seed=seed))
+            _read_row(Reader(data, "step"), decoded[index], changes)
+
+
+def _encode_row(row: Vector, parent_row: Vector, changes: Vector, *, width: int, dither_seed: bytes) -> bytes:
+    weights, parent_weights = row[WEIGHT_INDEXES], parent_row[WEIGHT_INDEXES]
+    is_relative = sum_squares(weights - parent_weights) < sum_squares(weights)
+    values, scalars = weights - parent_weights if is_relative else weights, row[BIAS_INDEX:].tobytes()
+    if not values.any():
+        return bytes([is_relative, 0]) + scalars
+    if width == _CHANGE_WIDTH and changes.any():
+        norm_ratio = math.sqrt(sum_squares(weights) / sum_squares(changes))
+        with np.errstate(over="ignore", invalid="ignore"):
+            for factor in np.array([-norm_ratio, norm_ratio], "<f4"):
+                if sum_squares(weights - factor * changes) <= _MAXIMUM_DERIVED_ERROR * sum_squares(values):
+                    return bytes([_DERIVED_MODE, 0]) + scalars + struct.pack("<f", factor)
+    data = encode_small_tensors(_get_row_geometry(len(values)), values, width=width, dither_seed=dither_seed)
+    return bytes([is_relative, width]) + scalars + data
 
 
 def read_path_changes(reader: Reader, parent_paths: Mapping[str, Vector]) -> dict[str, Vector]:
@@ -47,17 +65,28 @@ def read_path_changes(reader: Reader, parent_paths: Mapping[str, Vector]) -> dic
     paths = {}
     for task, shape in read_path_shapes(reader).items():
         path = paths[task] = _get_parent_path(parent_paths, task, shape).copy()
+        changes = np.zeros_like(path[:1, WEIGHT_INDEXES]).ravel()
         for row in path:
-            is_relative, width = reader.read_fields("<BB")
-            if is_relative > 1:
-                raise FormatError(f"a row of linear path {task!r} has mode {is_relative}, expected 0 or 1")
-            row[BIAS_INDEX:] = reader.read_floats(-BIAS_INDEX)
-            weights = row[WEIGHT_INDEXES]
-            values = read_small_tensors(reader, _get_row_geometry(len(weights)), width) if width else 0
-            with np.errstate(over="ignore"):
-                weights[:] = weights + values if is_relative else values
+            _read_row(reader, row, changes)
         check_finite(path.ravel(), f"linear path {task!r} after the step")
     return paths
+
+
+def _read_row(reader: Reader, row: Vector, changes: Vector) -> None:
+    """Update the parent's `row`, and the sum of the `changes` since the last derived row, in place."""
+    mode, width = reader.read_fields("<BB")
+    if mode > _DERIVED_MODE or (mode == _DERIVED_MODE and width):
+        raise FormatError(f"a row of a linear path has the unknown mode {mode} with width {width}")
+    row[BIAS_INDEX:] = reader.read_floats(-BIAS_INDEX)
+    weights = row[WEIGHT_INDEXES]
+    with np.errstate(over="ignore", invalid="ignore"):
+        if mode == _DERIVED_MODE:
+            weights[:], changes[:] = reader.read_floats(1) * changes, 0
+            return
+        values = read_small_tensors(reader, _get_row_geometry(len(weights)), width) if width else 0
+        decoded = weights + values if mode == _RELATIVE_MODE else values
+        changes += decoded - weights
+        weights[:] = decoded
 
 
 def _get_parent_path(parent_paths: Mapping[str, Vector], task: str, shape: tuple[int, ...]) -> Vector:

@@ -38,8 +38,10 @@ from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
-_AMENDED_STEP_PREAMBLE = b"MTFS\x05"
+_AMENDED_STEP_PREAMBLE = b"MTFS\x06"
 """It has heads and linear paths, which replace those that result from the step after them."""
+_AMENDED_STEP_PREAMBLES = (b"MTFS\x05", _AMENDED_STEP_PREAMBLE)
+"""Version 5 differs only in that no path has a derived row."""
 _PREAMBLE = b"MTFS\x03"
 
 UNCHANGED_STEP = _PREAMBLE
@@ -137,9 +139,9 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         challenger = apply_step(layout, parent.challenger, step, thread_count=thread_count)
         return dataclasses.replace(parent, challenger=challenger)
     reader = Reader(step, "step")
-    if step[: len(_AMENDED_STEP_PREAMBLE)] != _AMENDED_STEP_PREAMBLE:
+    if step[: len(_AMENDED_STEP_PREAMBLE)] not in _AMENDED_STEP_PREAMBLES:
         return _apply_plain_step(layout, parent, step, thread_count)
-    reader.read_preamble(_AMENDED_STEP_PREAMBLE)
+    reader.read_preamble(*_AMENDED_STEP_PREAMBLES)
     header = reader.read_header(_StepHeader)
     heads, paths = (
         read_heads(reader, header.tasks, layout.head_size, header.output_counts),
