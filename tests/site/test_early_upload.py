@@ -13,7 +13,7 @@ from mtfed.coordinator.rounds.prefixes import PrefixStore
 from mtfed.learning.linear_path import CENTER_FIELD, GRADIENT_FIELD, RESIDUAL_FIELD
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
-from mtfed.protocol.errors import RequestError
+from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Update
 from mtfed.simulation.history.masks import is_unmasked, list_unmasked_segments
 from mtfed.simulation.members import SiteOptions
@@ -116,6 +116,20 @@ async def test_changed_path_sums_get_new_masks_before_the_delta_leaves(tmp_path)
         assert not is_unmasked(
             np.frombuffer(data, "<u8") - np.frombuffer(first.data, "<u8", len(data) // 8, start)
         )
+
+
+async def test_the_update_of_a_round_that_has_refused_its_prefix_is_not_sent_again(tmp_path):
+    federation = create_federation(tmp_path, Cohort(4000, seed=1).split_sites(5))
+    plan, trainer = federation.open_round(), federation._trainers["site-0"]
+    assignment = replace(create_assignment(plan, "site-0", seconds_remaining=100), target_seconds=1000)
+    upload = create_upload(trainer, assignment, [])
+
+    async def refuse_request(*_, **__):
+        raise RequestError(ErrorCode.LATE, "the round is sealed")
+
+    upload._client.egress.call_endpoint = refuse_request
+    upload.encode_result(trainer.run_round(federation.model, assignment, send_delta=upload.send_delta))
+    assert await upload.wait_for_offset() is None
 
 
 def test_a_prefix_continues_only_the_bytes_that_the_replica_has():

@@ -85,12 +85,15 @@ class EarlyUpload:
             self._client, round_number, prefix[offset:], self._check_permission, offset=offset
         )
 
-    async def wait_for_offset(self) -> int:
-        """Return how many bytes of the encoded result the client's current replica has."""
+    async def wait_for_offset(self) -> int | None:
+        """Return how many bytes of the encoded result the client's current replica has.
+
+        After a failure it is None, so that the upload first asks: the round may have closed.
+        """
         if self._request is None:
             return 0
         url = await asyncio.wrap_future(self._request)
-        return len(self._prefix) if url == self._client.url else 0
+        return len(self._prefix) if url == self._client.url else None
 
     def _encode_result(self, result: TrainingResult) -> bytes:
         site_id = self._client.egress.identity.site_id
