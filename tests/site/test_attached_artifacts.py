@@ -34,6 +34,15 @@ async def test_a_site_that_keeps_pace_downloads_nothing(start_federation):
     assert await run_until_version_2(start_federation, lambda _, forward: forward()) == []
 
 
+async def test_a_slow_link_gets_the_header_of_a_large_model_only_when_the_site_asks(
+    start_federation, monkeypatch
+):
+    monkeypatch.setattr(polling, "LARGE_MODEL_SIZE", 0)
+    monkeypatch.setattr(polling, "_SHORT_STEP_SECONDS", 0)
+    paths = await run_until_version_2(start_federation, lambda _, forward: forward())
+    assert paths == ["/v1/site/versions/2/manifest"]
+
+
 async def test_a_corrupt_attached_step_is_downloaded(start_federation):
     async def corrupt_step(exchange, forward):
         return change_artifacts(exchange, await forward(), step=b"corrupt")

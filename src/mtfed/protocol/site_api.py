@@ -8,7 +8,7 @@ import enum
 from collections.abc import Mapping
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, PublicKey, Signature, Struct
@@ -34,6 +34,8 @@ MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
 MAXIMUM_ATTACHED_STEP_SIZE = 256 * 1024
 """It takes about 2 s at 1 Mbps. A larger step needs a download that can be resumed."""
+LARGE_MODEL_SIZE = 16 * 1024**2
+"""A site writes only some versions of a model of this size to its disk."""
 HEARTBEAT_SECONDS = 3.0
 """A replica holds a heartbeat for this long, or 2 s longer among many sites. The site then sends the next."""
 FIRST_HEARTBEAT_SECONDS = 1.0
@@ -275,7 +277,8 @@ class VersionArtifacts(Struct, frozen=True, kw_only=True):
     """What a site would otherwise download for one version. It verifies them against the signed record."""
 
     step: bytes
-    header: bytes
+    header: bytes | UnsetType = UNSET
+    """Unset for a large model on a slow link. The site downloads it for the versions that it saves."""
 
 
 class PollResponse(Struct, frozen=True, kw_only=True):

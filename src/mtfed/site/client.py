@@ -222,7 +222,8 @@ class SiteClient(Failover):
             retried_request=request,
         )
         if artifacts := response.artifacts:
-            self.attached_artifacts = {hash_bytes(data): data for data in (artifacts.step, artifacts.header)}
+            parts = (artifacts.step, artifacts.header)
+            self.attached_artifacts = {hash_bytes(data): data for data in parts if data}
         requested_seconds = min(response.minimum_timeout_seconds, _MAXIMUM_TIMEOUT_SECONDS)
         self.minimum_timeout_seconds = max(requested_seconds, _BASE_TIMEOUT_SECONDS)
         self.timeout_seconds = max(self.timeout_seconds, self.minimum_timeout_seconds)

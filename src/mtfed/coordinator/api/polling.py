@@ -23,6 +23,7 @@ from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
     HEARTBEAT_SECONDS,
+    LARGE_MODEL_SIZE,
     MAXIMUM_ATTACHED_STEP_SIZE,
     PASSIVE_POLL,
     HeartbeatRequest,
@@ -156,7 +157,7 @@ class Polling:
             await view.synchronize_revision(since=arrival_time)
             latest = view.round.latest
             can_attach = self._can_attach_artifacts(site, request, latest)
-            artifacts = await self._find_artifacts(latest) if can_attach else None
+            artifacts = await self._find_artifacts(request, latest) if can_attach else None
             await self._admission.wait_for_turn()  # One change of the round ends all polls.
             if artifacts and _get_step_seconds(request, artifacts) < _SHORT_STEP_SECONDS:
                 await self._admission.wait_for_turn()  # The slow links start first, and all end together.
@@ -200,13 +201,18 @@ class Polling:
             and latest.step_size <= MAXIMUM_ATTACHED_STEP_SIZE
         )
 
-    async def _find_artifacts(self, latest: VersionRecord) -> VersionArtifacts | None:
+    async def _find_artifacts(self, request: PollRequest, latest: VersionRecord) -> VersionArtifacts | None:
         """Return None if a blob is unavailable. The site then meets that error in its download."""
         with contextlib.suppress(UnavailableError):
+            artifacts = VersionArtifacts(step=await self._read_latest_step(get_step_key(latest)))
+            if (
+                latest.snapshot_size >= LARGE_MODEL_SIZE
+                and len(self._view.sites) <= _MAXIMUM_WAITING_SITE_COUNT  # More would send too many requests.
+                and _get_step_seconds(request, artifacts) >= _SHORT_STEP_SECONDS
+            ):
+                return artifacts
             tree = await self._history.get_manifest_tree(get_manifest_key(latest))
-            return VersionArtifacts(
-                step=await self._read_latest_step(get_step_key(latest)), header=tree.header
-            )
+            return replace(artifacts, header=tree.header)
         return None
 
     async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:
@@ -245,4 +251,4 @@ def _get_step_seconds(request: PollRequest, artifacts: VersionArtifacts) -> floa
 
 
 def _get_transfer_size(response: PollResponse) -> int:
-    return len(artifacts.step) + len(artifacts.header) if (artifacts := response.artifacts) else 0
+    return len(artifacts.step) + len(artifacts.header or b"") if (artifacts := response.artifacts) else 0

@@ -16,7 +16,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_stored_version, verify_version
-from mtfed.protocol.site_api import KnownVersion
+from mtfed.protocol.site_api import LARGE_MODEL_SIZE, KnownVersion
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
@@ -27,7 +27,6 @@ from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import create_directory
 
 RETAINED_RECORD_NAME = "record.msgpack"
-_LARGE_MODEL_SIZE = 16 * 1024**2
 _SAVE_DELAY_SECONDS = 4.0
 _SAVE_INTERVAL_SECONDS = 15.0
 """Between two writes of a large model. After a crash the site fetches the steps since the last one again."""
@@ -190,7 +189,7 @@ class VersionStore(ModelStore):
         """Versions that are superseded meanwhile are skipped. Only an anchor's successor waits for it."""
         while self.loaded is not None and not self._is_saved:
             # Writing a large model at once would take the CPU and the disk from the next round's training.
-            if self.loaded.model.encoder.nbytes >= _LARGE_MODEL_SIZE:
+            if self.loaded.model.encoder.nbytes >= LARGE_MODEL_SIZE:
                 delay_seconds = max(self._next_save_time - time.monotonic(), 0) + _SAVE_DELAY_SECONDS
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(delay_seconds):
