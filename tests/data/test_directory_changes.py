@@ -1,4 +1,4 @@
-"""What an append, an undo and an erasure leave in a directory. Unmarked cases are controls."""
+"""What an append, an undo and an erasure leave in a directory."""
 
 import os
 import stat
@@ -17,9 +17,7 @@ from tests.data.standard_records import (
     create_patient,
     run_command,
 )
-from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
-
-MODES_OF_SIBLINGS = "a new file takes its mode only from a file in the same directory"
+from tests.support.open_bugs import check_setup, mark_open_bug
 
 
 @pytest.fixture
@@ -41,7 +39,7 @@ def is_readable_by_others(path, root):
     return is_reachable and bool(path.stat().st_mode & stat.S_IROTH)
 
 
-@pytest.mark.parametrize("directory_mode", [0o700, create_open_case(0o755, reason=MODES_OF_SIBLINGS)])
+@pytest.mark.parametrize("directory_mode", [0o700, 0o755])
 def test_new_patient_files_are_as_private_as_the_stored_ones(target, directory_mode):
     target.import_text(format_stays(range(10)))
     for path in [target.directory, *target.directory.rglob("*")]:
@@ -52,7 +50,7 @@ def test_new_patient_files_are_as_private_as_the_stored_ones(target, directory_m
     assert [path for path in paths if is_readable_by_others(path, target.directory)] == []
 
 
-@pytest.mark.parametrize("umask", [0o022, create_open_case(0o077, reason=MODES_OF_SIBLINGS)])
+@pytest.mark.parametrize("umask", [0o022, 0o077])
 def test_an_append_keeps_the_directory_readable_by_the_sites_user(target, umask):
     target.import_text(format_stays(range(10)))
     for path in [target.directory, *target.directory.rglob("*")]:
@@ -63,10 +61,7 @@ def test_an_append_keeps_the_directory_readable_by_the_sites_user(target, umask)
     assert [path for path in paths if not is_readable_by_others(path, target.directory)] == []
 
 
-@pytest.mark.parametrize(
-    "file_count",
-    [2, create_open_case(1, reason="one unchanged part is not rewritten")],
-)
+@pytest.mark.parametrize("file_count", [2, 1])
 def test_an_undo_removes_the_derived_labels_of_the_undone_patients(target, file_count):
     def count_labels():
         return pl.read_parquet(target.directory / "labels/mortality/*.parquet").height
@@ -82,7 +77,6 @@ def test_an_undo_removes_the_derived_labels_of_the_undone_patients(target, file_
     assert count_labels() == 20
 
 
-@mark_open_bug("the repeated command refuses a subject that the directory no longer has")
 def test_an_erasure_can_be_repeated_with_the_state_directory_as_its_warning_advises(target, tmp_path):
     target.import_text(format_stays(range(10)))
     (tmp_path / "state").mkdir()

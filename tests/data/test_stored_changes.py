@@ -68,7 +68,6 @@ def test_an_undo_moves_a_diagnosis_back_from_the_undone_discharge(tmp_path):
     assert list_diagnosis_times() == expected
 
 
-@mark_known_issue("_select_status stores only one of a row's statuses")
 def test_a_changed_status_applies_to_the_second_status_column(tmp_path):
     header = "subject_id,time,code,numeric_value,order_status,result_status"
     import_lines(tmp_path, [header, "1,2024-03-02 10:15,LACTATE,8,completed,preliminary"])
@@ -76,6 +75,14 @@ def test_a_changed_status_applies_to_the_second_status_column(tmp_path):
         tmp_path, [header, "2,2024-03-02 10:15,HR,70,completed,final"], "--status", "preliminary=exclude"
     )
     assert read_events(tmp_path / "meds")["code"].to_list() == ["HR"]
+
+
+def test_a_row_stays_excluded_while_any_of_its_statuses_excludes_it(tmp_path):
+    header = "subject_id,time,code,numeric_value,order_status,result_status"
+    rows = ["1,2024-03-02 10:15,LACTATE,8,held,cancelled", "1,2024-03-02 10:15,K,4,held,final"]
+    import_lines(tmp_path, [header, *rows])
+    import_lines(tmp_path, [header, "2,2024-03-02 10:15,HR,70,,final"], "--status", "held=include")
+    assert read_events(tmp_path / "meds")["code"].to_list() == ["K", "HR"]
 
 
 @mark_known_issue("imported times in UTC have no zone in their type, which TimeZoneCheck compares")

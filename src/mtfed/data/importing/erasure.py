@@ -32,7 +32,7 @@ class ErasureSummary:
 
 
 def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummary:
-    """`identifiers` are original identifiers or `subject_id`s. If one is unknown, nothing changes."""
+    """`identifiers` are original identifiers or `subject_id`s. An unknown one changes nothing."""
     layout.list_event_files(directory)
     migrate_directory(directory)
     with stage_update(directory) as update:
@@ -42,14 +42,17 @@ def erase_subjects(directory: Path, identifiers: Sequence[str]) -> ErasureSummar
             if (erased := _erase_rows(update, path, list(subject_ids.values()))).len():
                 found_ids.update(erased)
                 counts[path.relative_to(directory).as_posix()] = erased.len()
+        erased_subjects = ErasedSubjects.read_from(directory)
         if unknown := [
-            identifier for identifier, subject_id in subject_ids.items() if subject_id not in found_ids
+            identifier
+            for identifier, subject_id in subject_ids.items()
+            if subject_id not in found_ids and not erased_subjects.has_subject(subject_id)
         ]:
             raise DataError(
                 f"{directory} has no subject {', '.join(map(repr, unknown))}, so none of its files was "
                 "changed"
             )
-        _record_erasure(update, list(subject_ids.values()))
+        _record_erasure(update, sorted(found_ids))
     event_count, label_count = (
         sum(count for name, count in counts.items() if name.startswith(f"{parent}/"))
         for parent in (layout.EVENTS_DIRECTORY, layout.LABELS_DIRECTORY)

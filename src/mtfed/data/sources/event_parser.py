@@ -15,7 +15,12 @@ from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, StandardTable
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import select_local_time
 from mtfed.data.store.facts import ENCOUNTER_RULE, NO_TIME, PERIOD_LENGTHS, is_birth
-from mtfed.data.store.statuses import list_excluded_statuses, list_unknown_statuses
+from mtfed.data.store.statuses import (
+    RETRACTED_STATUS,
+    STATUS_SEPARATOR,
+    list_excluded_statuses,
+    list_unknown_statuses,
+)
 from mtfed.protocol.errors import DataError
 
 HAS_NUMBER = pl.coalesce("number_0", "number_1").is_not_null()
@@ -114,22 +119,19 @@ class EventParser:
         return self._file.times.parse_column(frame, "time", name="time")
 
     def _select_status(self, frame: pl.DataFrame) -> pl.DataFrame:
-        """Add `is_excluded` and `status`: among several columns, one that excludes the row."""
+        """Add `is_excluded` and `status`. That has all status columns, for the rules of later imports."""
         columns = frame.select("^status_.*$").get_columns()
         for name, column in zip(self._status_names, columns, strict=False):
             if (unknown := list_unknown_statuses(column, self._stated)).len():
                 self._unknown_statuses.setdefault(name, set()).update(unknown.head(_MAXIMUM_LISTED_COUNT))
-        exclusions = [
-            pl.when(pl.col(column.name).is_in(list_excluded_statuses(column, self._stated).implode())).then(
-                column.name
-            )
-            for column in columns
-        ]
-        exclusion = pl.coalesce(*exclusions, pl.lit(None, pl.String))
-        return frame.with_columns(
-            status=pl.coalesce(exclusion, *(column.name for column in columns)),
-            is_excluded=exclusion.is_not_null(),
+        cells = [pl.col(column.name).cast(pl.String) for column in columns] or [pl.lit(None, pl.String)]
+        status = pl.concat_str(cells, separator=STATUS_SEPARATOR, ignore_nulls=True).replace("", None)
+        is_retracted = pl.any_horizontal(cell == RETRACTED_STATUS for cell in cells)
+        frame = frame.with_columns(
+            status=pl.when(is_retracted).then(pl.lit(RETRACTED_STATUS)).otherwise(status)
         )
+        excluded = list_excluded_statuses(frame["status"], self._stated)
+        return frame.with_columns(is_excluded=pl.col("status").is_in(excluded.implode()).fill_null(False))
 
     def _apply_end_times(self, frame: pl.DataFrame) -> pl.DataFrame:
         """A value, such as an infused amount, is known at the end. A mere start is known at once."""

@@ -8,6 +8,8 @@ from mtfed.data.rules.records import StatedRules
 
 RETRACTED_STATUS = "retracted"
 """The status of a row whose retraction column is set."""
+STATUS_SEPARATOR = "//"
+"""It joins the cells of a row's status columns."""
 
 _STATUS = pl.col("status")
 _EXCLUDED_PATTERN = (
@@ -31,16 +33,12 @@ _INCLUDED_PATTERN = (
 
 
 def is_correction_status(status: pl.Expr) -> pl.Expr:
-    return (
-        _split_words(status)
-        .str.contains(r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
-        .fill_null(False)
-    )
+    return _has_part(status, r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
 
 
 def is_preliminary_status(status: pl.Expr) -> pl.Expr:
     pattern = r"\b(?:preliminary|prelim|partial|pending|provisional|in progress|in process)\b|^p$"
-    return _split_words(status).str.contains(pattern).fill_null(False)
+    return _has_part(status, pattern)
 
 
 def normalize_status(status: pl.Expr) -> pl.Expr:
@@ -50,15 +48,16 @@ def normalize_status(status: pl.Expr) -> pl.Expr:
 
 def list_excluded_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series:
     """List the `statuses` that mark a row as no event, such as `entered-in-error` and `Not Given`."""
-    is_excluded = _split_words(_STATUS).str.contains(_EXCLUDED_PATTERN) & ~_is_listed(
-        stated.included_statuses
-    )
-    return _filter_distinct(statuses, is_excluded | _is_listed(stated.excluded_statuses))
+    included, excluded, part = stated.included_statuses, stated.excluded_statuses, pl.element()
+    is_part_excluded = _split_words(part).str.contains(_EXCLUDED_PATTERN) & ~_is_listed(part, included)
+    parts = _STATUS.str.split(STATUS_SEPARATOR).list.eval(is_part_excluded | _is_listed(part, excluded))
+    is_excluded = parts.list.any() & ~_is_listed(_STATUS, included)
+    return _filter_distinct(statuses, is_excluded | _is_listed(_STATUS, excluded))
 
 
 def list_unknown_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series:
     is_known = _split_words(_STATUS).str.contains(f"{_EXCLUDED_PATTERN}|{_INCLUDED_PATTERN}")
-    is_stated = _is_listed((*stated.included_statuses, *stated.excluded_statuses))
+    is_stated = _is_listed(_STATUS, (*stated.included_statuses, *stated.excluded_statuses))
     return _filter_distinct(statuses, ~is_known & ~is_stated)
 
 
@@ -66,8 +65,13 @@ def _filter_distinct(statuses: pl.Series, condition: pl.Expr) -> pl.Series:
     return statuses.cast(pl.String).drop_nulls().unique().to_frame("status").filter(condition).to_series()
 
 
-def _is_listed(names: Sequence[str]) -> pl.Expr:
-    return normalize_status(_STATUS).is_in([name.strip().lower() for name in names])
+def _has_part(status: pl.Expr, pattern: str) -> pl.Expr:
+    parts = status.cast(pl.String).str.split(STATUS_SEPARATOR)
+    return parts.list.eval(_split_words(pl.element()).str.contains(pattern)).list.any().fill_null(False)
+
+
+def _is_listed(status: pl.Expr, names: Sequence[str]) -> pl.Expr:
+    return normalize_status(status).is_in([name.strip().lower() for name in names])
 
 
 def _split_words(status: pl.Expr) -> pl.Expr:

@@ -158,16 +158,16 @@ def _apply_update(directory: Path, *, is_interrupted: bool) -> None:
     if is_interrupted:
         names = [name for name in names if not _is_edited(directory / name, source_directory / name)]
     parents = {(directory / name).parent for name in names}
-    for top_directory in {directory / name.parts[0] for name in names if name.parent.parts}:
-        if not top_directory.exists():  # Batches and originals are as confidential as the events.
-            create_directory(top_directory)
-            _copy_access(directory / "data", top_directory)
     siblings = {parent: next(filter(Path.is_file, parent.glob("[!.]*")), None) for parent in parents}
-    for parent in parents:
-        create_directory(parent)
+    # Batches, labels and originals are as confidential as the events, and are read by the same users.
+    event_path = next(filter(Path.is_file, (directory / "data").rglob("[!._]*.parquet")), None)
+    for parent in sorted({directory / parent for name in names for parent in name.parents}):
+        if not parent.exists():
+            create_directory(parent)
+            _copy_access(directory / "data" if parent.parent == directory else parent.parent, parent)
     for name in sorted(names, key=lambda name: (_MOVE_ORDER.get(name.parts[0], 0), name)):
         path = directory / name
-        if template := path if path.exists() else siblings[path.parent]:
+        if template := path if path.exists() else siblings[path.parent] or event_path:
             _copy_access(template, source_directory / name)  # The site's user must keep its access.
         (source_directory / name).replace(directory / name)
     for parent in parents:

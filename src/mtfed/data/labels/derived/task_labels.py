@@ -69,6 +69,8 @@ class TaskLabels:
             for key, part in self.record.parts.items()
             if key in last_times and (data_end == stored_end or (has_advanced and not part.is_open))
         }
+        if len(last_times) == 1 < len(self._stored_parts):
+            parts = {}  # The only part has no `subject_ids` to select its labels from those of the others.
         self.record, self._kept_keys = replace(self.record, data_end=data_end, parts=parts), set(parts)
 
     def add_events(self, key: str, events: pl.DataFrame, future_time: datetime) -> None:
