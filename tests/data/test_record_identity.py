@@ -197,11 +197,33 @@ def test_an_export_of_changes_adds_a_second_visit_with_the_same_dates(append_exp
     assert list_days(directory, "OUTPATIENT_VISIT") == [1, 1]
 
 
-def test_a_person_corrects_the_sex_that_an_earlier_release_stored(append_export, tmp_path):
+def extract_earlier_directory(tmp_path):
     with tarfile.open(FEATURE_SAMPLE_DIRECTORY / "0.5.0.tar.xz") as archive:
         members = [member for member in archive if member.name.startswith("./omop/")]
         archive.extractall(tmp_path, members, filter="data")
-    directory = (tmp_path / "omop").rename(tmp_path / "meds")
+    return (tmp_path / "omop").rename(tmp_path / "meds")
+
+
+def test_a_complete_export_corrects_a_fatal_stay_that_an_earlier_release_stored(append_export, tmp_path):
+    events = pl.read_parquet((directory := extract_earlier_directory(tmp_path)) / "data")
+    death = events.filter(code="HOSPITAL_DISCHARGE//DIED").row(0, named=True)
+    stays = events.filter(code="HOSPITAL_ADMISSION").join(
+        events.filter(code="HOSPITAL_DISCHARGE"), "result_id"
+    )
+    lines = ""
+    for stay in stays.iter_rows(named=True):
+        is_fatal = stay["result_id"] == death["result_id"]
+        period = "2024-05-01,2024-05-09" if is_fatal else f"{stay['time']},{stay['time_right']}"
+        lines += f"{stay['encounter_id']},{stay['subject_id']},9201,{period},0\n"
+    append_export({"visit_occurrence": lines})
+    assert (
+        len(list_events(directory, "HOSPITAL_ADMISSION")) == events.filter(code="HOSPITAL_ADMISSION").height
+    )
+    assert not list_events(directory, "HOSPITAL_DISCHARGE//DIED")
+
+
+def test_a_person_corrects_the_sex_that_an_earlier_release_stored(append_export, tmp_path):
+    directory = extract_earlier_directory(tmp_path)
     females, males = ([event[0] for event in list_events(directory, code)] for code in (FEMALE, MALE))
     append_export({"person": f"{females[0]},,8507\n{males[0]},,8507\n"})
     assert sorted(event[0] for event in list_events(directory, FEMALE)) == sorted(females[1:])

@@ -87,20 +87,31 @@ def test_a_member_of_a_panel_is_known_when_the_report_is_issued(target, is_in_re
     assert target.list_known_times("LOINC//634-6") == [DISCHARGE]
 
 
-@mark_open_bug("a wide table without a later time has no evidence that a column is an outcome")
-def test_an_outcome_column_of_a_wide_table_is_not_known_at_the_admission(target):
+@pytest.mark.parametrize("name", ["died", "In-hospital_death", "mortality_30d", "Readmitted", "ICU LOS"])
+def test_an_outcome_column_of_a_wide_table_is_not_known_at_the_admission(target, name):
     rows = "".join(f"{index},{ADMISSION},{70 + index},{index % 2}\n" for index in range(40))
-    with accept_refusal("died"):
-        target.import_text("subject_id,time,heart_rate,died\n" + rows, "--wide")
-        assert ADMISSION not in target.list_known_times("died")
+    with accept_refusal(name):
+        target.import_text(f"subject_id,time,heart_rate,{name}\n" + rows, "--wide")
+        assert ADMISSION not in target.list_known_times(name)
 
 
-@mark_open_bug("a column with a duration is not read as a delay")
-def test_a_result_is_not_known_before_its_turnaround_time_has_passed(target):
+@pytest.mark.parametrize("name", ["turnaround_minutes", "TAT", "result_delay_hours"])
+def test_a_result_is_not_known_before_its_turnaround_time_has_passed(target, name):
     rows = "".join(f"{index},{COLLECTION},LACTATE,2.{index},180\n" for index in range(40))
-    with accept_refusal("turnaround_minutes"):
-        target.import_text("subject_id,time,code,numeric_value,turnaround_minutes\n" + rows)
+    with accept_refusal(name):
+        target.import_text(f"subject_id,time,code,numeric_value,{name}\n" + rows)
         assert min(target.list_known_times("LACTATE")) >= COLLECTION + 3 * HOUR
+
+
+def test_a_turnaround_time_beside_the_result_time_needs_no_answer(target):
+    header = "subject_id,time,code,numeric_value,turnaround_minutes,result_time"
+    target.import_text(f"{header}\n1,{COLLECTION},LACTATE,2.1,180,{COLLECTION + 3 * HOUR}\n")
+    assert target.list_known_times("LACTATE") == [COLLECTION + 3 * HOUR]
+
+
+def test_a_measurement_with_a_name_like_an_outcome_needs_no_answer(target):
+    target.import_text(f"subject_id,time,dead_space,blood_loss\n1,{COLLECTION},150,20\n", "--wide")
+    assert target.list_known_times("dead_space") == [COLLECTION]
 
 
 @mark_open_bug("times that are all written in UTC give days of UTC")

@@ -38,10 +38,13 @@ def has_generated_id() -> pl.Expr:
     return (_RULE.is_not_null() & (prefix == pl.col("subject_id").cast(pl.String))).fill_null(False)
 
 
-def select_record_id() -> pl.Expr:
-    """Return the `RECORD_ID` of stored rows. For an OMOP visit, release 0.5.0 stored only `ENCOUNTER_ID`."""
+def complete_visit_ids(stored: pl.DataFrame) -> pl.DataFrame:
+    """For an OMOP visit, release 0.5.0 stored only `ENCOUNTER_ID`, and none with a fatal discharge."""
     is_visit = IS_ENCOUNTER_EVENT & ~pl.col("result_id").str.starts_with("Encounter/")
-    return pl.coalesce(RECORD_ID, pl.when(is_visit).then("visit/" + EXPORTED_ID))
+    if not stored.select((is_visit & pl.col(RECORD_ID).is_null()).any()).item():
+        return stored
+    exported_id = pl.coalesce(EXPORTED_ID, EXPORTED_ID.max().over("subject_id", "result_id", "time"))
+    return stored.with_columns(pl.coalesce(RECORD_ID, pl.when(is_visit).then("visit/" + exported_id)))
 
 
 def prepare_rows(rows: pl.DataFrame) -> pl.DataFrame:

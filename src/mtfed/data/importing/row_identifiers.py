@@ -10,8 +10,8 @@ from mtfed.data.importing.encounters import (
     HAS_TIME_OF_DAY,
     IS_ENCOUNTER_EVENT,
     START_CODES,
+    complete_visit_ids,
     restore_exported_rows,
-    select_record_id,
 )
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.importing.second_results import format_result_question
@@ -34,7 +34,7 @@ def assess_identifiers(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame
         return rows
     is_unique = pl.col("source_line").n_unique().over(RECORD_ID, "source_index") == 1
     rows = rows.with_columns(pl.when(is_unique).then(RECORD_ID))
-    old = _describe_rows(restore_exported_rows(stored).with_columns(select_record_id()).drop_nulls(RECORD_ID))
+    old = _describe_rows(complete_visit_ids(restore_exported_rows(stored)).drop_nulls(RECORD_ID))
     if not old.height:
         return rows
     new = _describe_rows(rows.drop_nulls(RECORD_ID))
@@ -71,7 +71,7 @@ def select_renamed_rows(stored: pl.DataFrame, rows: pl.DataFrame, history: Impor
     Repeated rows show that the identifiers are keys. Unless they outnumber the changed rows of the table or
     the subject, the versions must also be similar. With only one of these signs, `changed_results` decides.
     """
-    if not (rows[RECORD_ID].count() and stored[RECORD_ID].count()):
+    if not (rows[RECORD_ID].count() and (stored := complete_visit_ids(stored))[RECORD_ID].count()):
         return stored["stored_index"].clear()
     old, new, group = _describe_rows(stored), _describe_rows(rows), ["subject_id", "table"]
     repeated = new.drop_nulls(RECORD_ID).join(old.drop_nulls(RECORD_ID), _CONTENT_KEY, "semi")

@@ -40,6 +40,12 @@ _SERIAL_NAME = re.compile(r"(?:id|seq|seqnum|sequence|code|line)$")
 _OFFSET_NAME = re.compile(r"offset|time|hours?$|minutes?$|days?$")
 _DISCHARGE_NAME = re.compile(
     r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|^los(?:days|hours)?$|lengthofstay|出院|离院"
+    r"|^(?:is|has|patient|pt|in)?(?:hosp(?:ital)?|icu)?(?:died|dead(?!space)|deceased|alive|surviv)"
+    r"|(?<!meds)death|mortality|outcome|readmi|^(?:hosp(?:ital)?|icu|total)los(?:days|hours)?$|死亡|转归|住院天数"
+)
+_DELAY_NAME = re.compile(
+    r"turnaround|timetoresult|timetoreport|(?:result|report|lab)(?:ing)?(?:delay|lag|latency)|周转时间"
+    r"|^(?:lab|result)?(?:tat|delay|lag|latency)(?:in)?(?:h|hrs?|hours?|mins?|minutes?|secs?|seconds?|days?)?$"
 )
 _RESULT_NAME = re.compile(
     r"value|result|finding|interpretation|answer|^[nt]val|categorical|^org(?:anism)?name|结果"
@@ -151,6 +157,7 @@ class ColumnQuestions:
                     )
                 if may_be_time or self._has_offsets:
                     self._check_later_times(cells, index, time_prefixes)
+                self._check_delay(cells, index)
                 (self._check_wide_column if layout.is_wide else self._check_status)(cells, index)
 
     def _complete_clock_times(self, frame: pl.DataFrame, index: int, indexes: list[int]) -> pl.DataFrame:
@@ -169,6 +176,14 @@ class ColumnQuestions:
         )
         dated = pl.when(is_next).then(next_time.dt.to_string("%Y-%m-%d ") + cell).otherwise(cell)
         return frame.with_columns(dated.alias(str(index)))
+
+    def _check_delay(self, frame: pl.DataFrame, index: int) -> None:
+        if _DELAY_NAME.search(self._get_key(index)) and not self._layout.known_times:
+            condition = (
+                "the row is not known before then. Export such a duration as the time at which it ends"
+            )
+            rows = frame.filter(select_cell(index).str.contains("[1-9]"))
+            self._ask_for_role(rows, index, roles.KNOWN_TIME, condition)
 
     def _check_status(self, frame: pl.DataFrame, index: int) -> None:
         key, cell = self._get_key(index), select_cell(index)
