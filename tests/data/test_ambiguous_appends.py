@@ -6,8 +6,10 @@ import pytest
 
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
+from mtfed.data.importing.undo import undo_batch
 from mtfed.protocol.errors import DataError
 from tests.data.samples import list_events
+from tests.support.open_bugs import mark_open_bug
 
 EVENT_HEADER = "subject_id,time,code,numeric_value\n"
 OMOP_HEADERS = {
@@ -182,3 +184,19 @@ def test_a_repeated_baseline_does_not_show_that_an_export_overlaps(append_export
     append_export(f"{baseline}1,2024-01-02 08:10,K,4.5\n1,2024-01-03 08:10,K,5\n")
     with pytest.raises(DataError, match="--changed-results add"):
         append_export(f"{baseline}1,2024-01-03 08:10,K,6\n1,2024-01-04 08:10,K,4\n")
+
+
+@pytest.mark.parametrize("row", ["1,2024-05-01,HEPARIN,\n", "1,2024-05-01 08:10,INSULIN,2\n"])
+def test_an_overlapping_export_adds_a_second_equal_dose(append_export, directory, row):
+    for day, (dose_count, expected_count) in enumerate([(1, 1), (3, 3), (3, 3), (1, 3), (4, 4)], 2):
+        append_export(f"{row * dose_count}2,2024-05-0{day} 08:10,HR,80\n")
+        assert len(list_events(directory, row.split(",")[2])) == expected_count
+    undo_batch(directory)
+    assert len(list_events(directory, row.split(",")[2])) == 3
+
+
+@mark_open_bug("it equals the stored row in an overlapping export that is numbered anew")
+def test_an_export_of_changes_adds_an_equal_result_with_another_identifier(append_export, directory):
+    for number in (1, 2):
+        append_export({"measurement": f"{number},1,3016723,2024-05-01,4\n"}, changed_results="add")
+    assert len(list_events(directory)) == 2

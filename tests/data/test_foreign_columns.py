@@ -67,7 +67,6 @@ def test_a_status_partition_excludes_its_rows(tmp_path):
     assert list_present_codes(write_directory(tmp_path, {}, names)) in (["X"], None)
 
 
-@mark_known_issue("a stated status is compared with the concatenation of all status columns")
 def test_a_stated_status_excludes_rows_that_have_two_status_columns(tmp_path):
     write_directory(tmp_path, {"order_status": ["completed"] * 2, "result_status": ["F", "W"]})
     state_rules(tmp_path, excluded_statuses=("W",))

@@ -67,14 +67,14 @@ class EventMerger:
         skipped, earlier = self._select_skipped_rows(old, new, links)
         late_versions = _pair_rows(old, earlier, links)
         new = new.join(skipped, "index", "anti")
-        active = new.remove("is_known", "is_repeated")
+        active, surplus_indexes = new.remove("is_known", "is_repeated"), _select_surplus_rows(new, pairs)
         pairs = pairs.filter(pl.col("index_new").list.first().is_in(active["index"].implode()))
         self._check_dated_results(old, active, links)
         moved = active.join(links.filter(is_moved=True).select(group="group_new"), "group", "semi")
         self._history.record_remark("replaces a result of another time by its result_id", moved, "result_id")
         replaced = _select_replaced_rows(old, active, links, pairs)
         self._history.check_corrections(_list_corrections(replaced, active, links))
-        added_indexes = new.filter(is_repeated=False)["index"].sort()
+        added_indexes = pl.concat([new.filter(is_repeated=False)["index"], surplus_indexes]).sort()
         rows = _inherit_details(rows, replaced, active, links)
         replacements = _pair_rows(replaced, active.filter(is_repeated=False), links)
         rows = keep_replaced_versions(rows, stored_rows, replacements, self._history)
@@ -276,6 +276,22 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
             *((pl.col(name) == pl.col(f"{name}_new")).fill_null(True) for name in _DETAILS),
         ),
     )
+
+
+def _select_surplus_rows(new: pl.DataFrame, pairs: pl.DataFrame) -> pl.Series:
+    """Select the equal rows of one file beyond the number of stored ones, such as a date's second dose."""
+    events = new.filter("is_repeated", pl.coalesce("instant", "day").is_not_null())
+    events = events.remove(pl.col("is_known") | pl.col("is_excluded"))
+    stored_indexes = pl.col("index").explode()
+    groups = (
+        pairs.filter(pl.col("index_new").list.len() > 1)
+        .group_by(first_index=pl.col("index_new").list.first())
+        .agg(pl.first("index_new"), stored_count=stored_indexes.n_unique(), stored_index=stored_indexes.min())
+        .sort(pl.col("index_new").list.len(), "first_index")
+        .unique("stored_index", keep="last")  # The files of one import may overlap too.
+    )
+    surplus = groups.select(index=pl.col("index_new").list.slice(pl.col("stored_count"))).explode("index")
+    return surplus.join(events, "index", "semi")["index"]
 
 
 def _select_replaced_rows(
