@@ -17,7 +17,7 @@ from tests.data.standard_records import (
     create_patient,
     run_command,
 )
-from tests.support.open_bugs import check_setup, mark_open_bug
+from tests.support.open_bugs import check_setup
 
 
 @pytest.fixture
@@ -90,7 +90,6 @@ def test_an_erasure_can_be_repeated_with_the_state_directory_as_its_warning_advi
     assert errors == []
 
 
-@mark_open_bug("a deleted Patient resource is ignored")
 def test_a_deleted_fhir_patient_is_erased_or_reported(target):
     target.import_fhir(create_patient(), create_encounter())
     deletion = {"resourceType": "Bundle", "entry": [{"request": {"method": "DELETE", "url": "Patient/1"}}]}

@@ -197,3 +197,14 @@ def test_a_member_of_nested_panels_is_known_when_the_outer_one_is_issued(target)
         create_observation("organism", "634-6", valueString="Escherichia coli"),
     )
     assert target.list_known_times("LOINC//634-6") == [DISCHARGE]
+
+
+def test_a_report_of_a_later_export_delays_its_stored_result_until_it_is_undone(target):
+    target.import_fhir(result := create_observation(valueQuantity={"value": 1.1}))
+    target.import_fhir(create_report(["Observation/result"], DISCHARGE))
+    assert target.list_known_times(CREATININE_CODE) == [DISCHARGE]
+    target.import_fhir(result, create_encounter())
+    assert target.list_known_times(CREATININE_CODE) == [DISCHARGE]
+    for _ in range(2):
+        run_command("data", "undo", target.directory)
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION]

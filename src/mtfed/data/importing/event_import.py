@@ -106,7 +106,7 @@ class EventImporter:
         if self._batch.source_format == "table":
             return self._resolve_reentered_rows(rows)
         is_omop = self._batch.source_format == "omop"
-        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(rows)
+        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(stored, rows)
         rows = encounters.prepare_rows(rows).remove(pl.col("result_id").is_in(self._deleted_ids))
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
         return row_identifiers.assess_identifiers(stored, rows)

@@ -6,7 +6,7 @@ import polars as pl
 
 from mtfed.data.sources.standard.table import REPORT_CODE
 from mtfed.data.store.facts import LINKED_IDS
-from mtfed.data.store.versions import KNOWN_END_TIME
+from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
 _CULTURE_DELAY = timedelta(days=5)
 """A negative blood culture is reported after this incubation."""
@@ -20,11 +20,12 @@ _CULTURE_CODES = [
     )
 ]
 _LOCAL_CULTURE_CODE = r"(?i)^MEASUREMENT//.*(?:culture|培养)"
+_ORIGIN_COLUMNS = ("batch", "source_index", "source_line")
 _KEY = ["subject_id", "result_id"]
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 
 
-def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
+def apply_report_times(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
     """A FHIR result is known when its report is issued, or else its panel. The reports are removed."""
     panels = rows.drop_nulls(LINKED_IDS).filter(pl.col("result_id").str.starts_with("Observation/"))
     reports = rows.filter(code=REPORT_CODE)
@@ -33,17 +34,33 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
     # A panel's own time precedes that of its report here.
     own_times = panels.drop_nulls("known_time").sort(KNOWN_END_TIME, descending=True)
-    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME)]).select(*_KEY, *_KNOWN_COLUMNS)
+    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME)]).select(
+        *_KEY, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS
+    )
     added = times = times.unique(_KEY, keep="first")
     while added.height:  # A member may be a panel.
-        added = members.join(added, _KEY).select("subject_id", *_KNOWN_COLUMNS, result_id="member_id")
+        added = members.join(added, _KEY).select(
+            "subject_id", *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS, result_id="member_id"
+        )
         added = added.join(times, _KEY, "anti").sort(KNOWN_END_TIME).unique(_KEY, keep="last")
         times = pl.concat([times, added], how="diagonal")
-    rows = rows.remove(code=REPORT_CODE).join(times, _KEY, "left", maintain_order="left")
+    rows = rows.remove(code=REPORT_CODE)
+    rows = pl.concat([rows, _repeat_results(stored, times.join(rows, _KEY, "anti"))], how="diagonal_relaxed")
+    rows = rows.join(times, _KEY, "left", maintain_order="left")
     has_time = pl.col("known_time").is_not_null()
     return rows.with_columns(
         pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _KNOWN_COLUMNS
     ).drop("^.*_right$")
+
+
+def _repeat_results(stored: pl.DataFrame, times: pl.DataFrame) -> pl.DataFrame:
+    """Return the `stored` results that only now get one of the `times`, as rows of the export."""
+    results = stored.drop(*_ORIGIN_COLUMNS, VERSIONS_COLUMN, strict=False).join(
+        times.drop(_KNOWN_COLUMNS), _KEY, maintain_order="left"
+    )
+    return results.filter(pl.col("known_time").count().over(_KEY) == 0).with_columns(
+        pl.col("has_end_time", "has_retraction_column").fill_null(False)
+    )
 
 
 def delay_cultures(rows: pl.DataFrame) -> pl.DataFrame:

@@ -88,6 +88,11 @@ def iterate_fhir_tables(
         frames = reader.iterate_frames(writer.update.directory, context.deleted_ids)
         yield StandardTable(report, frames, reader.measure_progress, has_typed_numbers=True)
         skipped_types += reader.skipped_types
+        if lines := reader.list_deleted_patient_lines():
+            warnings.append(
+                f"{path} deletes {len(lines):,} patients, first on line {min(lines)}. Their other resources "
+                "stay stored; erase each patient with `mtfed data remove`, which cannot be undone"
+            )
         if count := reader.untimed_count:
             warnings.append(
                 f"{path}: {count:,} events are skipped, because they have no time and no encounter"
@@ -115,6 +120,9 @@ class _FileReader:
 
     def measure_progress(self) -> tuple[int, int] | None:
         return self._file.measure_progress()
+
+    def list_deleted_patient_lines(self) -> list[int]:
+        return [line for key, line in self._retracted_lines.items() if key.startswith("Patient/")]
 
     def iterate_frames(self, meds_directory: Path, deleted_ids: list[str]) -> Iterator[pl.DataFrame]:
         """Add the keys of the retracted resources without a stored event to `deleted_ids`."""
