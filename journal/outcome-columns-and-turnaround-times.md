@@ -1,0 +1,15 @@
+# An outcome column and a turnaround time were known at the row's time
+
+**Found by** reading the record.
+
+**How it showed.** In a `--wide` table without an end time, a column `died` became a feature of the admission. A result beside
+`turnaround_minutes` counted from its specimen's time.
+
+**Cause.** Only a later time in another column, or the name of a discharge, raised the question of when a column is known.
+
+**Fix.** The names of deaths, outcomes, readmissions and lengths of stay raise it too, and so does a column that is named as a delay, unless the
+table has a result time. Asking about every column of such a table was rejected: hourly charts have dozens, and none is an outcome.
+
+**Cost.** Such a job stops once. An outcome under another name is still refused only if it is static and gives nearly all labels.
+
+**Tests.** Those of wide tables and turnaround times in `tests/data/test_standard_leaks.py`.
