@@ -8,7 +8,7 @@ from mtfed.reporting.card_page import list_warnings
 from mtfed.reporting.model_card import ModelCard, TaskCard
 from mtfed.tasks import create_task_type
 from mtfed.tasks.score_counts import PART_VARIANCE
-from tests.support.open_bugs import check_setup
+from tests.support.open_bugs import check_setup, create_open_case
 from tests.support.validation import BINARY, draw_rows
 from tests.tasks.test_score_counts import estimate_from_rows
 
@@ -33,11 +33,16 @@ def draw_small_sample(positive_count, negative_count, separation, seed):
     return outputs, labels, np.arange(len(labels))
 
 
-@pytest.mark.parametrize("row_count", [1, 30])
-def test_the_prevalence_includes_the_rows_of_frequent_patients(row_count):
+@pytest.mark.parametrize(
+    ("subject_count", "row_count"),
+    [(24, 1), (24, 30), create_open_case(4, 200, reason="the noise hides so few subjects")],
+)
+def test_the_prevalence_includes_the_rows_of_frequent_patients(subject_count, row_count):
     hit_count = 0
     for seed in range(10):
-        frequent = [np.repeat(part, row_count) for part in draw_rows(BINARY, 24, seed=seed, mean_logit=0)]
+        frequent = [
+            np.repeat(part, row_count) for part in draw_rows(BINARY, subject_count, seed=seed, mean_logit=0)
+        ]
         frequent[2] += 3000
         parts = zip(draw_rows(BINARY, 3000, seed=seed), frequent, strict=True)
         rows = [np.concatenate(pair) for pair in parts]

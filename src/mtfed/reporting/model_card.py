@@ -26,7 +26,7 @@ class TaskCard(Struct, frozen=True, kw_only=True):
 
 
 class ModelCard(Struct, frozen=True, kw_only=True):
-    format_version: Literal[2] = 2
+    format_version: Literal[1] = 1
     federation: str
     version: int
     tags: tuple[str, ...]
