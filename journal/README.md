@@ -355,6 +355,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A missed export undid the next one's corrections](missed-export-undid-corrections.md)
 - [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
 - [The monitor checked a version that was not served](monitor-checked-unapproved-version.md)
+- [The monitor reported a stopped feed as an error of its options](monitor-refused-a-stopped-feed.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
 - [Recalibration missed a class's frequency](multiclass-recalibration.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)

@@ -47,6 +47,11 @@ class InputChanges(Struct, frozen=True, kw_only=True):
     absent_codes: list[str]
     """The schema's codes that no subject of any window has."""
 
+    @property
+    def has_stopped(self) -> bool:
+        """Whether the feed has ended. No code is then compared."""
+        return self.subject_count < MINIMUM_SUBJECT_COUNT
+
 
 def find_last_time(reader: MedsReader) -> datetime:
     """Return the time of the last event before now, or of the last of all if the dates were shifted."""
@@ -88,6 +93,15 @@ def compare_inputs(
     )
     counts = dict(totals.filter(pl.col("code").is_null()).select("is_recent", "subject_count").iter_rows())
     count, earlier_count = counts.get(True, 0), counts.get(False, 0)
+    if _has_stopped(count, earlier_count) or (not count and find_last_time(reader) < end_time):
+        return InputChanges(
+            subject_count=count,
+            earlier_subject_count=earlier_count,
+            missing_codes=[],
+            new_codes=[],
+            drifting_codes=[],
+            absent_codes=[],
+        )
     if min(count, earlier_count) < MINIMUM_SUBJECT_COUNT:
         raise DataError(
             f"{count} subjects have events in the window up to {end_time:%F %R}, and {earlier_count} "
@@ -137,6 +151,12 @@ def compare_inputs(
         ),
         absent_codes=sorted({spec.code for spec in features}.difference(codes["code"])),
     )
+
+
+def _has_stopped(count: int, earlier_count: int) -> bool:
+    """Whether the last window has too few subjects to compare, and far fewer than the mean earlier one."""
+    expected_count = earlier_count / REFERENCE_WINDOW_COUNT
+    return count < min(MINIMUM_SUBJECT_COUNT, expected_count - Z_LIMIT * expected_count**0.5)
 
 
 def _select_mean(suffix: str) -> tuple[pl.Expr, pl.Expr]:

@@ -11,7 +11,13 @@ from mtfed.data.labels.rows import ROW_KEY
 from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import list_label_files
 from mtfed.data.read_policy import UNRESTRICTED
-from mtfed.model.inference.input_drift import InputChanges, compare_inputs, find_last_time, select_window
+from mtfed.model.inference.input_drift import (
+    REFERENCE_WINDOW_COUNT,
+    InputChanges,
+    compare_inputs,
+    find_last_time,
+    select_window,
+)
 from mtfed.model.inference.prediction import Predictor, warn_of_unused_labels
 from mtfed.model.inference.prediction_drift import PredictionChanges, compare_predictions, describe_changes
 from mtfed.model.inference.prediction_files import check_thresholds
@@ -90,6 +96,11 @@ def monitor_model(
 
 
 def _describe_input_changes(inputs: InputChanges) -> Iterator[str]:
+    if inputs.has_stopped:
+        yield (
+            f"the feed has stopped: {inputs.subject_count} subjects have events in the last window, and "
+            f"{inputs.earlier_subject_count} in the {REFERENCE_WINDOW_COUNT} before it"
+        )
     for item in inputs.missing_codes:
         yield f"code {item.code}: {item.recent:.1%} of the subjects have it, down from {item.earlier:.1%}"
     for item in inputs.new_codes:
