@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from mtfed.codec.residues import Residues, get_residue_type
 from mtfed.masking.envelopes import open_envelope
 from mtfed.masking.range_proofs import Trials, check_bounds, get_pad_terms, open_claims, validate_claim
-from mtfed.masking.shares import StreamGenerator, align_stream, create_share
+from mtfed.masking.shares import StreamBuffer, StreamGenerator, align_stream, create_share
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.masking import (
@@ -29,7 +29,8 @@ from mtfed.protocol.masking import (
 )
 from mtfed.protocol.signing import create_offer_statement
 
-_BATCH_LENGTH = 64
+_SEED_COUNT = 2
+_BATCH_LENGTH = 128
 """The range proofs of this many envelopes are verified in arrays. It bounds memory."""
 
 
@@ -61,8 +62,8 @@ class HeldRound:
         self._encoder_weights: defaultdict[EncoderPart, list[float]] = defaultdict(list)
         self._smallest_encoder_sum = 1
         """The fewest updates in a released sum of deltas, whatever the quorum."""
-        self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
-        """Of the first and of the second streams, before `align_stream`."""
+        self._sums: dict[str, Residues] = {}
+        """By segment, a row for the first and one for the second streams, before `align_stream`."""
         self._answer: Answer | None = None
 
     @property
@@ -105,23 +106,25 @@ class HeldRound:
         """Also verify the range proofs of the segment `name`."""
         segment, claims = self.terms.segments[name], [site.claim for site in sites]
         trials = Trials(name, [claim.challenge for claim in claims], segment.length - segment.packed_length)
-        pad_terms, selected, pad_streams = get_pad_terms(name, segment), [], []
+        buffer = StreamBuffer(name, segment, row_count=_SEED_COUNT)
+        pad_buffer = StreamBuffer(*get_pad_terms(name, segment), row_count=_SEED_COUNT)
+        if name not in self._sums:
+            self._sums[name] = np.zeros_like(buffer.streams)
+        sums, bounded = self._sums[name], buffer.streams[:, segment.packed_length : segment.length]
+        selected, pad_streams = [], []
         for index, site in enumerate(sites):
-            for generator, sums in zip(site.generators, self._sums, strict=True):
-                stream = generator.generate_stream(name, segment)
-                if name in sums:
-                    sums[name] += stream
-                else:
-                    sums[name] = stream.copy()
-                selected.append(trials.select_values(index, stream[segment.packed_length : segment.length]))
-                pad_streams.append(generator.generate_stream(*pad_terms))
+            buffer.write_streams(site.generators)
+            pad_buffer.write_streams(site.generators)
+            sums += buffer.streams
+            selected.append(trials.select_values(index, bounded))
+            pad_streams.append(pad_buffer.streams.copy())
         opened, have_digests = open_claims(
             trials,
             claims,
             [site.bound for site in sites],
             holder_index=self._index,
-            selected=align_stream(np.array(selected).reshape(len(sites), len(self._sums), -1), segment),
-            pad_streams=np.array(pad_streams).reshape(len(sites), len(self._sums), -1),
+            selected=align_stream(np.array(selected), segment),
+            pad_streams=np.array(pad_streams),
         )
         are_proven = check_bounds(opened, claims, [site.bound.exponent for site in sites])
         for site, has_digests, is_proven in zip(sites, have_digests, are_proven, strict=True):
@@ -139,7 +142,7 @@ class HeldRound:
             )
         if self._answer is None:
             self._answer = self._create_answer(sealed_set_hash)
-            self._private_key, self._sums = None, ({}, {})
+            self._private_key, self._sums = None, {}
         return self._answer
 
     def _create_answer(self, sealed_set_hash: Digest) -> Answer:
@@ -163,7 +166,7 @@ class HeldRound:
         is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_weights, quorum)
         if is_encoder_withheld:
             released.remove(ENCODER_SEGMENT)
-        shares = {name: create_share(*(sums[name] for sums in self._sums)) for name in released}
+        shares = {name: create_share(*self._sums[name]) for name in released}
         return Answer(
             site_id=self._site_id,
             round_number=self.terms.round_number,

@@ -213,10 +213,10 @@ class Trials:
             self._selection = signs.reshape(len(challenges), sum_count, value_count).astype(np.uint64)
 
     def select_values(self, index: int, residues: Residues) -> Residues:
-        """Return what challenge `index` reads: coordinates of the encoder, or all of a task's terms."""
+        """Copy what challenge `index` reads of each row: the encoder's coordinates, or a task's terms."""
         if self._has_coordinates:
-            return np.asarray(residues.take(self._selection[index]))
-        return residues[:-CHECKSUM_LENGTH]
+            return np.asarray(residues[..., self._selection[index]])
+        return residues[..., :-CHECKSUM_LENGTH].copy()
 
     def draw_values(self, selected: Residues) -> Residues:
         """Return the coordinates, or randomly signed sums of the terms. The axes are as in `open_values`."""

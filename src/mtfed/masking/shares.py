@@ -5,10 +5,8 @@ where `w * w + w + 1 = 0`, so `y[j + 1] - w y[j]` is the sum of all three. That 
 Galois ring, whose elements are pairs of residues. A share thus has the size of one stream, not of two.
 """
 
-import functools
 import hashlib
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -17,6 +15,10 @@ from mtfed.codec.residues import Residues, count_zero_bits, get_residue_type
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, SegmentTerms
+
+_BLOCK_SIZE = 16
+"""`update_into` needs this much space after its output."""
+_MODE = modes.CTR(bytes(_BLOCK_SIZE))
 
 
 def get_share_size(segment: SegmentTerms) -> int:
@@ -32,7 +34,9 @@ def parse_share(data: Buffer, segment: SegmentTerms) -> Residues:
 
 def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
     """Return the AES-CTR stream of `seed` for the segment `name`."""
-    return align_stream(StreamGenerator(seed).generate_stream(name, segment), segment)
+    buffer = StreamBuffer(name, segment, row_count=1)
+    buffer.write_streams([StreamGenerator(seed)])
+    return align_stream(buffer.streams[0], segment)
 
 
 def align_stream(values: Residues, segment: SegmentTerms) -> Residues:
@@ -45,19 +49,27 @@ class StreamGenerator:
     """The streams of one seed share its cipher, whose creation takes longer than a task's stream."""
 
     def __init__(self, seed: bytes) -> None:
-        self._encryptor = Cipher(algorithms.AES(seed), modes.CTR(bytes(16))).encryptor()
+        self._encryptor = Cipher(algorithms.AES(seed), _MODE).encryptor()
 
-    def generate_stream(self, name: str, segment: SegmentTerms) -> Residues:
-        """Return the stream before `align_stream`."""
-        nonce, zeros, dtype = _get_cipher_input(name, segment)
+    def write_stream(self, nonce: bytes, zeros: bytes, output: memoryview) -> None:
         self._encryptor.reset_nonce(nonce)
-        return np.frombuffer(self._encryptor.update(zeros), dtype)
+        self._encryptor.update_into(zeros, output)
 
 
-@functools.lru_cache(maxsize=64)
-def _get_cipher_input(name: str, segment: SegmentTerms) -> tuple[bytes, bytes, np.dtype[Any]]:
-    nonce = hashlib.sha256(name.encode()).digest()[:16]
-    return nonce, bytes(get_share_size(segment)), get_residue_type(segment.bits)
+class StreamBuffer:
+    """The streams of several seeds for the segment `name`. A key holder overwrites them for each site."""
+
+    def __init__(self, name: str, segment: SegmentTerms, *, row_count: int) -> None:
+        size = get_share_size(segment)
+        self._nonce, self._zeros = hashlib.sha256(name.encode()).digest()[:16], bytes(size)
+        rows = np.empty((row_count, size + _BLOCK_SIZE), np.uint8)
+        self._outputs = [row.data for row in rows]
+        self.streams: Residues = rows[:, :size].view(get_residue_type(segment.bits))
+        """A row for each seed, before `align_stream`."""
+
+    def write_streams(self, generators: Sequence[StreamGenerator]) -> None:
+        for generator, output in zip(generators, self._outputs, strict=True):
+            generator.write_stream(self._nonce, self._zeros, output)
 
 
 def create_share(first_sum: Residues, second_sum: Residues) -> Residues:

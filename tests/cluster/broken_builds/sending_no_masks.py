@@ -1,12 +1,10 @@
 """Sites whose masks are all zeros, so that every sum is still right."""
 
-import numpy as np
-
 from mtfed.masking.shares import StreamGenerator
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
-    @wrap_attribute(StreamGenerator, "generate_stream")
-    def generate_stream(original, *arguments):
-        return np.zeros_like(original(*arguments))
+    @wrap_attribute(StreamGenerator, "write_stream")
+    def write_stream(original, generator, nonce, zeros, output):
+        output[: len(zeros)] = zeros
