@@ -60,6 +60,10 @@ def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes
         ("DIAGNOSIS//I50", "DIAGNOSIS//Primary", True),
         ("CULTURE//POSITIVE", "CULTURE//NEGATIVE", False),
         ("CULTURE//E COLI", "CULTURE//S AUREUS", False),
+        ("GENDER//F", "GENDER//U", False),
+        ("DX//PNEUMONIA", "DX//DEEP VENOUS THROMBOSIS", False),
+        ("DIAGNOSIS//肺炎", "DIAGNOSIS//高血压", False),
+        ("培养//大肠埃希菌", "培养//中段尿", True),
         ("MEDICATION//Heparin", "MEDICATION//Aspirin", False),
     ],
 )

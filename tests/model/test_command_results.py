@@ -3,7 +3,8 @@
 import json
 import os
 import warnings
-from datetime import timedelta
+from dataclasses import replace
+from datetime import datetime, timedelta
 
 import polars as pl
 import pytest
@@ -11,7 +12,9 @@ import pytest
 import mtfed
 from mtfed.data.dataset import load_site_dataset
 from mtfed.data.labels.scale import find_misscaled_tasks
+from mtfed.model.inference.subgroups import Grouping
 from tests.data.samples import write_parquet
+from tests.learning.linear_sites import create_rows
 from tests.serving.servers import list_predictions, run_server
 from tests.site.test_power_loss import FlushedDisk
 from tests.support.commands import invoke_successfully
@@ -108,3 +111,29 @@ def test_a_recalibrated_ordinal_head_predicts_each_class_frequency(mixed_export,
 def test_a_class_without_subjects_does_not_saturate_the_others(mixed_export, tmp_path):
     rows = predict_recalibrated(mixed_export, tmp_path, "class", long_days=1000)
     assert rows.filter(task="class.short")["prediction"].max() > 0.6
+
+
+@pytest.mark.parametrize(
+    "list_events",
+    [
+        lambda index, value: [("K//UNK" if index < 3 else "K//mmol/L", value)],
+        lambda index, value: [("K//mmol/L" if index else "K", value)],
+        lambda index, value: [("K", value), ("K//ORDERED", None), ("K//RECEIVED", None)],
+        lambda index, value: [("K", value), (f"K//COMMENT {index}", None)],
+    ],
+    ids=["units", "one_bare_code", "later_events", "comments"],
+)
+def test_other_events_of_a_code_do_not_replace_its_numbers(list_events):
+    dataset, grouping = create_rows(40, {}, seed=0), Grouping("K=4")
+    rows = [
+        (index, datetime(1969, 1, 1, hour), code, value)
+        for index in range(40)
+        for hour, (code, value) in enumerate(list_events(index, 3.5 + index % 2))
+    ]
+    events = pl.DataFrame(rows, ["subject_id", "time", "code", "numeric_value"], orient="row")
+    grouping.observe_events(events.with_columns(pl.col("numeric_value").cast(pl.Float32), defect=None))
+    dataset = replace(dataset, prediction_times=dataset.prediction_times.astype("M8[us]"))
+    groups = {
+        name: is_member.nonzero()[0].tolist() for name, is_member in grouping.list_groups(dataset).items()
+    }
+    assert groups == {"under 4": list(range(0, 40, 2)), "from 4": list(range(1, 40, 2))}

@@ -124,3 +124,12 @@ def test_predictions_in_a_few_bins_give_no_false_auroc(factor):
         result, "auroc", create_task_type(BINARY).compute_metrics(outputs, labels).auroc
     )
     assert "auroc" in result.metrics or "too similar" in list_card_warnings(result)[0]
+
+
+def test_an_interval_that_a_long_tail_widens_does_not_blame_the_number_of_subjects():
+    generator = np.random.default_rng(0)
+    labels = generator.lognormal(size=50_000)
+    task = TaskSettings(type="regression", mean=float(labels.mean()), std=float(labels.std()))
+    outputs = (labels * generator.lognormal(0, 0.1, len(labels)) - task.mean) / task.std
+    result = estimate_from_rows(task, (outputs, labels, np.arange(len(labels))), variance=VARIANCE)
+    assert ["beyond 5 std" in text for text in list_card_warnings(result)] == [True]

@@ -88,6 +88,19 @@ def test_any_censoring_and_any_hazard_give_the_true_risks(censoring, risk, shape
     assert SURVIVAL.convert_outputs(outputs)[0] == pytest.approx(expected, rel=0.05)
 
 
+def test_resamples_share_one_fit_of_the_survivor_weights(monkeypatch):
+    generator = np.random.default_rng(0)
+    times, ends = generator.exponential(50, 500), generator.uniform(0, 60, 500)
+    labels, outputs = encode_labels(np.minimum(times, ends), times <= ends), generator.normal(-2, 1, (500, 2))
+    expected, score_rows = (
+        SURVIVAL.compute_metrics(outputs, labels),
+        SURVIVAL.create_resample_scorer(outputs, labels),
+    )
+    monkeypatch.delattr("mtfed.tasks.time_to_event.estimate_survivor_weights")
+    assert score_rows(np.arange(500)) == expected
+    assert score_rows(generator.integers(500, size=500)) != expected
+
+
 def test_a_site_alone_has_no_label_for_an_interval_whose_end_it_never_sees():
     labels = encode_labels(np.array([3, 10, 15, 15]), np.array([1, 1, 0, 0], bool))
     np.testing.assert_array_equal(SURVIVAL.split_labels(labels), [[1, 0, 0, 0], [np.nan] * 4])

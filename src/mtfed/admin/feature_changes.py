@@ -15,11 +15,13 @@ from mtfed.protocol.definition import FeatureSpec
 
 _CONVERSION_TOLERANCE = 0.01
 """The relative error of a ratio of a converted mean and std that have three significant digits."""
+_FINDINGS = RESULT_WORDS.keys() - set("tfyn")
+"""A letter may be any category, such as a sex."""
 _SEPARATOR = re.compile(r"[\s_/:]+")
 _SPECIMEN = re.compile(
-    r"\b(?:blood|serum|plasma|arterial|venous|capillary|urine|csf|stool|fa?eces|sputum|saliva|ascites|bile"
-    r"|fluid|swab|wound|tissue|biopsy|abscess|aspirate|lavage|washings?|catheter|marrow|culture)\b"
-    r"|[血尿痰便液]|拭子",
+    r"(?:\w+\W+)?(?:blood|serum|plasma|arterial|venous|capillary|urine|csf|stool|fa?eces|sputum|saliva|bile"
+    r"|fluid|swab|wound|tissue|aspirate|lavage|washings?|marrow|culture)"
+    r"|(?:全|[静动]脉)?血[液清浆]?|(?:中段)?尿液?|痰液?|[粪大]便|脑脊液|\w*拭子",
     re.IGNORECASE,
 )
 
@@ -35,9 +37,7 @@ def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureS
         base, _, text = feature.code.rpartition("//")
         if base and feature.mean is None:
             categories.setdefault(normalize_spelling(base), []).append(text)
-    has_results = {
-        key: any(text.lower() in RESULT_WORDS for text in texts) for key, texts in categories.items()
-    }
+    has_results = {key: any(text.lower() in _FINDINGS for text in texts) for key, texts in categories.items()}
     is_upper_case = {key: all(text == text.upper() for text in texts) for key, texts in categories.items()}
 
     def is_modifier(base: str, text: str) -> bool:
@@ -45,7 +45,9 @@ def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureS
         if (key := normalize_spelling(base)) not in categories or text.lower() in RESULT_WORDS:
             return False
         return (
-            has_results[key] or bool(_SPECIMEN.search(text)) or (is_upper_case[key] and text != text.upper())
+            has_results[key]
+            or bool(_SPECIMEN.fullmatch(text))
+            or (is_upper_case[key] and text != text.upper())
         )
 
     return [

@@ -108,9 +108,10 @@ def _list_problems(task: TaskCard) -> list[str]:
         for name, item in result.metrics.items()
         if name in ("auroc", "r2")
     ):
-        problems.append(
-            "it has so few held-out subjects that its score is mostly noise; read only the interval"
-        )
+        cause = "it has so few held-out subjects that its score is mostly noise"
+        if any(result.has_long_tail for result in task.held_out.values()):
+            cause = f"the counts do not show the errors of its labels beyond {VALUE_LIMIT:g} std"
+        problems.append(f"{cause}; read only the interval")
     return problems
 
 

@@ -66,6 +66,8 @@ class OutputMetrics(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Empty if the rows, or those of a class, are too few to tell from the noise."""
     omission: Omission | None = None
     """Any other reason for a missing one: the bins cannot resolve the labels, or the predictions."""
+    has_long_tail: bool = False
+    """Whether the intervals extend for clipped labels."""
     thresholds: tuple[ThresholdMetrics, ...] = ()
     calibration: tuple[CalibrationPoint, ...] = ()
 
@@ -83,7 +85,11 @@ def estimate_metrics(counts: OutputCounts, settings: TaskSettings, *, is_continu
     if is_continuous:
         metrics, omission = _estimate_errors(first, second, settings)
         return OutputMetrics(
-            site_count=counts.site_count, row_count=row_count, metrics=metrics, omission=omission
+            site_count=counts.site_count,
+            row_count=row_count,
+            metrics=metrics,
+            omission=omission,
+            has_long_tail=bool(metrics and _estimate_excesses(first).any()),
         )
     curves = _Curves.from_replicates(first, second, counts.histograms)
     if len(curves.edges) == 2:  # All rows are in one merged bin, which gives an AUROC of 0.5 for any model.
@@ -150,6 +156,15 @@ def _create_estimate(
     return Estimate(value=value, lower=lower, upper=upper)
 
 
+def _estimate_excesses(labels: Doubles) -> Doubles:
+    """Return the mean by which all labels may lie below and above the limits, in std.
+
+    A clipped label is taken to be at twice the limit, as in the heaviest Pareto tail that has a variance.
+    """
+    fractions = labels[:, [0, -1]] / np.maximum(labels.sum(axis=1, keepdims=True), 1e-9)
+    return VALUE_LIMIT * np.where([_create_estimate(part).lower > 0 for part in fractions.T], fractions[0], 0)
+
+
 def _estimate_errors(
     labels: Doubles, errors: Doubles, settings: TaskSettings
 ) -> tuple[dict[str, Estimate], Omission | None]:
@@ -165,9 +180,7 @@ def _estimate_errors(
         return {}, "scale"
     variance, squared_error = labels @ centers**2 - (labels @ centers) ** 2, errors @ centers**2
     absolute_error, mean_error = errors @ np.abs(centers), errors @ centers
-    # The alternative has the clipped labels at twice the limit, as in the heaviest tail that has a variance.
-    is_clipped = [_create_estimate(fractions).lower > 0 for fractions in clipped.T]
-    excesses = VALUE_LIMIT * np.where(is_clipped, clipped[0], 0)
+    excesses = _estimate_excesses(labels)
     squared_excess = 3 * VALUE_LIMIT * excesses.sum()
     r2, tail_r2 = (
         1 - (squared_error + added) / np.maximum(variance + added, 1e-3) for added in (0, squared_excess)

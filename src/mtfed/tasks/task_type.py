@@ -141,6 +141,12 @@ class TaskType(ABC):
             return ValidationMetrics(row_count=len(labels))
         return self._score_rows(outputs, labels)
 
+    def create_resample_scorer(
+        self, outputs: Values, labels: Values
+    ) -> Callable[[NDArray[np.intp]], ValidationMetrics | None]:
+        """Return `compute_metrics` as a function of a resample's rows. No label may be NaN."""
+        return lambda rows: self.compute_metrics(outputs[rows], labels[rows])
+
     @abstractmethod
     def _score_rows(self, outputs: Values, labels: Values) -> ValidationMetrics: ...
 

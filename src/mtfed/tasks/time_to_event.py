@@ -6,7 +6,7 @@ for a row that has reached it. A label is the duration in days or, if it is cens
 """
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -157,15 +157,29 @@ class TimeToEventTask(SeveralOutputsTask):
     def _convert_probabilities(self, probabilities: Doubles) -> Doubles:
         return 1 - np.cumprod(1 - probabilities, axis=1)
 
+    def create_resample_scorer(
+        self, outputs: Values, labels: Values
+    ) -> Callable[[NDArray[np.intp]], ValidationMetrics | None]:
+        """The survivor weights are fitted once, because a fit takes far longer than the metrics."""
+        if not np.isfinite(outputs).all():
+            return super().create_resample_scorer(outputs, labels)
+        columns = self.split_scored_labels(labels.astype(np.float32), outputs)
+        return lambda rows: self._score_intervals(
+            outputs[rows], labels[rows], [part[rows] for part in columns]
+        )
+
     def _score_rows(self, outputs: Values, labels: Values) -> ValidationMetrics:
+        return self._score_intervals(
+            outputs, labels, self.split_scored_labels(labels.astype(np.float32), outputs)
+        )
+
+    def _score_intervals(self, outputs: Values, labels: Values, columns: list[Labels]) -> ValidationMetrics:
         """`auroc` is Harrell's concordance of the mean risk, for the events up to the last horizon.
 
         The other metrics are those of the hazards, which censoring does not bias.
         """
         (durations, is_observed), risks = decode_labels(labels), self.convert_outputs(outputs)
-        metrics = average_metrics(
-            self._compute_probabilities(outputs), self.split_scored_labels(labels.astype(np.float32), outputs)
-        )
+        metrics = average_metrics(self._compute_probabilities(outputs), columns)
         is_observed = is_observed & (durations <= self.horizons[-1])
         return replace(metrics, auroc=compute_concordance(risks.mean(1), durations, is_observed))
 

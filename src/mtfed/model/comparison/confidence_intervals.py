@@ -55,13 +55,13 @@ def compare_outputs(
     report_progress: ProgressCallback = ignore_progress,
 ) -> TaskComparison:
     """Score both models on the same resamples, which keep each subject's correlated rows together."""
+    scorers = [
+        task_type.create_resample_scorer(outputs, labels) for outputs in (federation_outputs, local_outputs)
+    ]
 
     def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
         """Return the fields of a `MetricComparison` for each metric. An undefined metric is NaN."""
-        results = [
-            task_type.compute_metrics(outputs[rows], labels[rows])
-            for outputs in (federation_outputs, local_outputs)
-        ]
+        results = [compute_metrics(rows) for compute_metrics in scorers]
         scores = np.array([[getattr(result, name) for result in results] for name in _METRIC_NAMES], float)
         return np.column_stack([scores, scores[:, 0] - scores[:, 1]])
 
@@ -92,10 +92,10 @@ def estimate_metrics(
     """Return the metrics that are defined for these rows. Too few subjects in a class give only the means."""
     columns = {"mean_label": labels, "mean_prediction": task_type.convert_outputs(outputs)}
     columns = {} if task_type.prediction_names else columns
-    names = [*_METRIC_NAMES, *columns]
+    names, compute_metrics = [*_METRIC_NAMES, *columns], task_type.create_resample_scorer(outputs, labels)
 
     def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
-        result = task_type.compute_metrics(outputs[rows], labels[rows])
+        result = compute_metrics(rows)
         means = (column[rows].mean() for column in columns.values())
         return np.array([*(getattr(result, name) for name in _METRIC_NAMES), *means], float)
 

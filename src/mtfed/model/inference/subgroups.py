@@ -10,6 +10,7 @@ from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.rules.result_words import select_word_number
+from mtfed.data.rules.text_results import SECOND_VALUE_SUFFIX
 from mtfed.model.comparison.confidence_intervals import Estimate, estimate_metrics
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ConfigurationError, DataError
@@ -63,46 +64,48 @@ class Grouping:
         """Return the rows of each group."""
         if not (events := pl.concat(self._tables)).height:
             raise DataError(f"no subject has an event of code {self._code!r}, by which the rows are grouped")
-        is_birth = self._code.strip().upper() == BIRTH_CODE
-        events = events if is_birth else _select_results(events)
         rows = pl.DataFrame({"subject_id": dataset.subject_ids, "prediction_time": dataset.prediction_times})
-        last = (
-            rows.with_row_index()
-            .sort("prediction_time")
-            .join_asof(
-                events.sort("time", "category", "numeric_value"),
-                left_on="prediction_time",
-                right_on="time",
-                by="subject_id",
-                check_sortedness=False,
-            )
-            .sort("index")
-        )
-        if is_birth:
+        rows = rows.with_row_index().sort("prediction_time")
+        if self._code.strip().upper() == BIRTH_CODE:
+            last = _find_last_events(rows, events)
             age = (last["prediction_time"] - last["time"]).dt.total_microseconds() / _MICROSECONDS_PER_YEAR
             names = self._divide_numbers(
                 age.floor().zip_with(last["time"].dt.year() > 1, last["numeric_value"])
             )
-        elif events["numeric_value"].count():
-            names = self._divide_numbers(last["numeric_value"])
-            ordered = pl.concat(
-                [item.drop_nulls().unique().sort().cast(pl.String) for item in (names, last["category"])]
-            )
-            names = (
-                names.cast(pl.String)
-                .fill_null(last["category"])
-                .cast(pl.Enum(ordered.unique(maintain_order=True)))
-            )
-        elif events["category"].count():
-            names = last["category"]
+        elif events["category"].count() or events["numeric_value"].count():
+            names = self._name_results(rows, events)
         else:
-            names = last["time"].is_not_null().replace_strict({True: "present", False: "absent"})
+            is_present = _find_last_events(rows, events)["time"].is_not_null()
+            names = is_present.replace_strict({True: "present", False: "absent"})
         if len(distinct := names.drop_nulls().unique().sort()) > _MAXIMUM_GROUP_COUNT:
             raise DataError(
                 f"code {self._code!r} has {len(distinct)} categories, over {_MAXIMUM_GROUP_COUNT}"
             )
         groups = {name: names.eq_missing(name).to_numpy() for name in distinct}
         return groups | ({UNKNOWN_GROUP: names.is_null().to_numpy()} if names.has_nulls() else {})
+
+    def _name_results(self, rows: pl.DataFrame, events: pl.DataFrame) -> pl.Series:
+        """Group by the more frequent kind of result, and the rows without one by the other kind."""
+        number, category = pl.col("numeric_value"), pl.col("category")
+        events = events.remove(("//" + category).str.ends_with(SECOND_VALUE_SUFFIX).fill_null(False))
+        numbers = events["numeric_value"].drop_nulls()
+        if len(numbers) and numbers.is_in([0.0, 1.0]).all():  # A flag may also be written as a word.
+            events = events.with_columns(number.fill_null(select_word_number(category)))
+        prefers_numbers = bool(self._bounds) or events["numeric_value"].count() >= events["category"].count()
+        parts = [
+            self._divide_numbers(
+                _find_last_events(rows, events.drop_nulls("numeric_value"))["numeric_value"]
+            ),
+            _find_last_events(rows, events.drop_nulls("category"))["category"],
+        ]
+        first, second = parts if prefers_numbers else parts[::-1]
+        names = [
+            part.drop_nulls().unique().sort().cast(pl.String)
+            for part in (first, second.filter(first.is_null()))
+        ]
+        if len(distinct := pl.concat(names).unique(maintain_order=True)) > _MAXIMUM_GROUP_COUNT:
+            return first
+        return first.cast(pl.String).fill_null(second.cast(pl.String)).cast(pl.Enum(distinct))
 
     def _divide_numbers(self, numbers: pl.Series) -> pl.Series:
         """Return an Enum, whose order is that of the numbers."""
@@ -121,27 +124,15 @@ class Grouping:
         ).to_series()
 
 
-def _select_results(events: pl.DataFrame) -> pl.DataFrame:
-    """Return the events that have a `numeric_value` or a `category`, but never both, or else all of them.
-
-    A text gives a second event with its category, and a pair such as 120/80 one with its second number.
-    """
-    number, category = pl.col("numeric_value"), pl.col("category")
-    own_numbers = events.filter(category.is_null(), number.is_not_null())
-    categories = events.filter(category.is_not_null())
-    if own_numbers.height:
-        # A second number or another specimen's is no value of the code, and a word is one like 0 and 1.
-        categories = categories.filter(number.is_null()).join(
-            own_numbers, on=("subject_id", "time"), how="anti"
-        )
-        if own_numbers["numeric_value"].is_in([0.0, 1.0]).all():
-            categories = categories.with_columns(numeric_value=select_word_number(category))
-        return pl.concat(
-            [own_numbers, categories.with_columns(category=pl.when(number.is_null()).then(category))]
-        )
-    if categories["numeric_value"].count() and categories["category"].n_unique() == 1:
-        return categories.drop_nulls("numeric_value").with_columns(category=pl.lit(None, pl.String))
-    return categories.with_columns(numeric_value=pl.lit(None, pl.Float32)) if categories.height else events
+def _find_last_events(rows: pl.DataFrame, events: pl.DataFrame) -> pl.DataFrame:
+    """Return each row's last one of `events`, in the order of `index`. `rows` are sorted by their time."""
+    return rows.join_asof(
+        events.sort("time", "category", "numeric_value"),
+        left_on="prediction_time",
+        right_on="time",
+        by="subject_id",
+        check_sortedness=False,
+    ).sort("index")
 
 
 def score_subgroups(
