@@ -12,7 +12,7 @@
 
 The record now also has each withheld edit, with the epoch and the base version of the site's first update under it. A version gets the edit if one of its heads has changed since then. The version number alone would not do, because validation rounds and a deferred migration repeat the former weights under new numbers. Ending the hold at the next migration would have changed an approved version's answers.
 
-A related fault showed in the new test: once a migration added such a line's target, an earlier version read the local code again, or refused it. It now keeps the line.
+A related fault showed in the new test: once a migration added such a line's target, an earlier version read the local code again, or refused it. It now keeps the line. A further retest found that `admin evaluate` used the record only after a migration, and scored an R² of 1.0 as .08.
 
 **Cost.** For a version that was trained before the edit, only an empty `code` or a deleted line discards a local code. After a restore, versions up to the edit's number keep the former lines, with the warning.
 

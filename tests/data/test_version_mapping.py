@@ -11,6 +11,7 @@ from mtfed.data.rules.records import DataRules, MappingRecord
 from mtfed.data.rules.unit_names import normalize_unit
 from mtfed.data.rules.version_mapping import (
     SchemaMapping,
+    inherit_initial_means,
     pin_directory_lines,
     pin_site_lines,
     select_accepted_lines,
@@ -136,6 +137,28 @@ def test_a_factor_that_restores_the_sites_recorded_mean_is_accepted():
     accepted = [SchemaMapping(OLD, [], {"LACTATE": (4, 4)})]
     current = SchemaMapping(OLD, create_lines("LACTATE,,LACTATE,0.25"))
     assert read_value(OLD, select_accepted_lines(current, accepted, lambda _: 4.1), "LACTATE", None) == 1
+
+
+def test_a_factor_is_accepted_after_the_site_has_loaded_the_changed_source():
+    """The site has 0.6 times the schema's mean. Its values in the source's new unit fit the schema too."""
+    recorded = None
+    for mean in (1.2, 1.7, 2.6):
+        loaded = SchemaMapping(OLD, [], {"LACTATE": (mean, mean)})
+        recorded = SchemaMapping(OLD, [], loaded.site_scalings, (), inherit_initial_means(loaded, recorded))
+    lines = select_accepted_lines(
+        SchemaMapping(OLD, create_lines("LACTATE,,LACTATE,0.5")), [recorded], lambda _: 1.3
+    )
+    assert read_value(OLD, lines, "LACTATE", None) == 2
+    assert inherit_initial_means(SchemaMapping(OLD, lines, {"LACTATE": (1.3, 1.3)}), recorded) == {
+        "LACTATE": 1.3
+    }
+
+
+@pytest.mark.parametrize(("site_std", "expected"), [(1.1, 8), (2.2, 4)])
+def test_the_std_shows_a_correction_of_a_code_with_the_mean_0(site_std, expected):
+    current = SchemaMapping(CENTERED, create_lines("LACTATE,,LACTATE,2"), {"LACTATE": (0.1, site_std)})
+    lines = select_accepted_lines(current, [SchemaMapping(CENTERED, [])], lambda _: 0.1)
+    assert read_value(CENTERED, lines, "LACTATE", None) == expected
 
 
 @pytest.mark.parametrize(

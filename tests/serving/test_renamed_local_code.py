@@ -1,6 +1,7 @@
 """Served answers after a mapping line names a code that the schema lacks."""
 
 import asyncio
+import json
 from dataclasses import replace
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from mtfed.model.inference.prediction import Predictor
 from tests.serving.servers import list_predictions, run_server
 from tests.serving.test_one_patient import (
     FEATURES,
+    FEDERATION,
     OPTIONS,
     PREDICTION_TIME,
     STATE,
@@ -23,6 +25,8 @@ from tests.serving.test_one_patient import (
 )
 from tests.serving.test_one_patient import coordinator as coordinator
 from tests.site.test_export import wait_for_retention
+from tests.site.test_privacy import set_policy
+from tests.support.commands import invoke_successfully
 
 MAPPING_PATH, HEADER = "meds/metadata/code_mapping.csv", "local_code,unit,code,factor\n"
 
@@ -81,3 +85,19 @@ async def test_each_version_keeps_the_lines_of_its_training(coordinator, line, t
         write_text("features.csv", FEATURES + "LACTATE_CSF,2.3,1.9,mmol/L\n")
         await train_until(10)
         await check_versions()
+
+
+async def test_the_federation_evaluates_a_version_with_the_lines_of_its_training(coordinator):
+    async def evaluate_version():
+        options = "--tag", "clinical", "--refresh", "--json"
+        result = await asyncio.to_thread(invoke_successfully, "admin", "evaluate", *options)
+        return json.loads(result.stdout)["tasks"]["mortality"]["held_out"]["mortality"]
+
+    set_policy(STATE, minimum_subject_count=0)  # Without noise, equal inputs give equal figures.
+    write_text("federation.toml", FEDERATION.format(10_000))
+    await run_command("admin", "apply", "federation.toml")
+    async with run_site():
+        expected = await evaluate_version()
+    write_text(MAPPING_PATH, f"{HEADER}LACTATE,,LACTATE_BLOOD,\n")
+    async with run_site():
+        assert "auroc" in expected["metrics"] and await evaluate_version() == expected

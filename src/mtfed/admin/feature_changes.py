@@ -8,15 +8,15 @@ import re
 from collections.abc import Iterable, Sequence
 
 from mtfed.data.rules.mapping import MappingRule
-from mtfed.data.rules.result_words import RESULT_WORDS, find_schema_words
+from mtfed.data.rules.result_words import BOOLEAN_WORDS, RESULT_WORDS, find_schema_words
 from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 
 _CONVERSION_TOLERANCE = 0.01
 """The relative error of a ratio of a converted mean and std that have three significant digits."""
-_FINDINGS = RESULT_WORDS.keys() - set("tfyn")
-"""A letter may be any category, such as a sex."""
+_FINDINGS = RESULT_WORDS.keys() - BOOLEAN_WORDS.keys() - {"none", "有", "无"}
+"""Those of a laboratory. The other words are also categories of a sex, a drug or a habit."""
 _SEPARATOR = re.compile(r"[\s_/:]+")
 _SPECIMEN = re.compile(
     r"(?:\w+\W+)?(?:blood|serum|plasma|arterial|venous|capillary|urine|csf|stool|fa?eces|sputum|saliva|bile"

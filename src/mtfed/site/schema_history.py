@@ -14,6 +14,7 @@ from mtfed.data.rules.version_mapping import (
     PinnedLines,
     Scaling,
     SchemaMapping,
+    inherit_initial_means,
     pin_site_lines,
     select_accepted_lines,
 )
@@ -52,7 +53,8 @@ class AcceptedMapping(Struct, frozen=True, kw_only=True):
     edits: tuple[TrainedEdit, ...] = ()
     """Oldest first. They replace lines of `mapping` only for a version that was trained with them."""
     site_scalings: dict[str, Scaling] = {}
-    """By code, with two significant digits."""
+    initial_means: dict[str, float] = {}
+    """Both are by code, with two significant digits."""
 
     def create_mapping(self, manifest: Manifest | None = None) -> SchemaMapping:
         lines, trained_codes = self.mapping, []
@@ -60,7 +62,7 @@ class AcceptedMapping(Struct, frozen=True, kw_only=True):
             if manifest and edit.applies_to_version(manifest):
                 lines = apply_pinned_lines(lines, edit.lines)
                 trained_codes.append(edit.lines[0].local_code)
-        return SchemaMapping(self.features, lines, self.site_scalings, trained_codes)
+        return SchemaMapping(self.features, lines, self.site_scalings, trained_codes, self.initial_means)
 
 
 class SchemaHistory(StateFile, frozen=True, kw_only=True):
@@ -155,6 +157,9 @@ def _create_entry(current: SchemaMapping, history: SchemaHistory) -> AcceptedMap
         mapping=tuple(kept.records),
         edits=tuple(edits),
         site_scalings=scalings,
+        initial_means=inherit_initial_means(
+            SchemaMapping(kept.features, kept.records, scalings), next(iter(accepted), None)
+        ),
     )
 
 

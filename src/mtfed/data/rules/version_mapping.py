@@ -38,11 +38,14 @@ class SchemaMapping:
         records: Sequence[MappingRecord],
         site_scalings: Mapping[str, Scaling] = {},
         trained_codes: Sequence[str] = (),
+        initial_means: Mapping[str, float] = {},
     ) -> None:
         """`site_scalings` describes the site's values under `records`, by the code in `features`.
 
         The version in question was trained with the lines of `trained_codes`, so no older ones apply to it.
+        `initial_means` are the first that the site has recorded under the same conversions.
         """
+        self.initial_means = initial_means
         self.trained_keys = set(map(normalize_spelling, trained_codes))
         self.features, self.records, self.site_scalings = features, records, site_scalings
         self._matcher = CodeMatcher(features)
@@ -146,6 +149,23 @@ def select_accepted_lines(
     return apply_pinned_lines(current.records, kept_lines)
 
 
+def inherit_initial_means(current: SchemaMapping, previous: SchemaMapping | None) -> dict[str, float]:
+    """Return the `initial_means` of `current`. They outlast a change of the source's unit."""
+    means = {code: mean for code, (mean, _) in current.site_scalings.items()}
+    if previous is None:
+        return means
+    changed_codes = {
+        before[0].code
+        for local_code in _list_local_codes([previous, current], ())
+        for before, _ in _iterate_changes(local_code, previous, current)
+    }
+    return means | {
+        code: mean
+        for code, mean in previous.initial_means.items()
+        if code not in changed_codes and _has_same_meaning(previous.find_spec(code), current.find_spec(code))
+    }
+
+
 def _has_unexplained_change(
     local_code: str,
     former: SchemaMapping,
@@ -153,22 +173,25 @@ def _has_unexplained_change(
     accepted: Sequence[SchemaMapping],
     estimate_mean: Callable[[FeatureSpec], float | None],
 ) -> bool:
-    """Whether the edit moves the site's mean, and neither to the schema's nor back to its recorded one.
+    """Whether the edit moves the site's mean, and neither to the schema's nor back to a recorded one.
 
-    The first shows a correction, and the second that the source has changed its unit.
+    The first shows a correction, and the second that the source has changed its unit. For a mean near 0,
+    the std takes its role.
     """
     for (spec, old_factor, old_offset), (_, factor, offset) in _iterate_changes(local_code, former, current):
-        if not (mean := estimate_mean(spec)):
+        if (value := estimate_mean(spec)) is None:
             continue
-        old_mean = (mean - offset) / factor * old_factor + old_offset
-        recorded_means = (
-            item.site_scalings[spec.code][0]
-            for item in accepted
-            if spec.code in item.site_scalings and _has_same_meaning(spec, item.find_spec(spec.code))
-        )
-        if not _is_similar_mean(mean, old_mean) and not any(
-            _is_similar_mean(mean, expected) and not _is_similar_mean(old_mean, expected)
-            for expected in (spec.mean or 0, next(recorded_means, 0))
+        old_value, expected_values = (value - offset) / factor * old_factor + old_offset, [spec.mean or 0]
+        for item in accepted:
+            if spec.code in item.site_scalings and _has_same_meaning(spec, item.find_spec(spec.code)):
+                expected_values += item.site_scalings[spec.code][0], item.initial_means.get(spec.code, 0)
+                break
+        scaling = current.site_scalings.get(spec.code)
+        if scaling and spec.std and abs(spec.mean or 0) < _MINIMUM_MEAN_TO_STD * spec.std:
+            value, old_value, expected_values = scaling[1], scaling[1] * abs(old_factor / factor), [spec.std]
+        if not _is_similar_mean(value, old_value) and not any(
+            _is_similar_mean(value, expected) and not _is_similar_mean(old_value, expected)
+            for expected in expected_values
         ):
             return True
     return False

@@ -167,11 +167,7 @@ class SiteEvaluator:
         if not tasks:
             return {}
         rules = trainer.data.dataset.rules
-        if (
-            rules
-            and definition.features != trainer.definition.features
-            and (history := read_schema_history(state))
-        ):
+        if rules and (history := read_schema_history(state)):
             rules = history.pin_lines(manifest, definition.features, rules.mapping).apply_lines(rules)
         with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
             dataset = load_dataset(
