@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.wrong_labels import invert_labels
 from mtfed.coordinator.rounds.prefixes import PrefixStore
 from mtfed.learning.linear_path import CENTER_FIELD, GRADIENT_FIELD, RESIDUAL_FIELD
 from mtfed.protocol import site_api
@@ -26,6 +27,7 @@ from mtfed.site.egress_log import read_records
 from mtfed.site.link import LinkEstimator
 from mtfed.site.records import RequestRecord
 from mtfed.site.rounds.early_upload import EarlyUpload, send_prefix
+from mtfed.site.rounds.training import WithheldTaskError
 from mtfed.updates.assignments import create_assignment
 from tests.cluster.test_absent_sites import list_contributors
 from tests.learning.cohort import Cohort
@@ -130,6 +132,29 @@ async def test_the_update_of_a_round_that_has_refused_its_prefix_is_not_sent_aga
     upload._client.egress.call_endpoint = refuse_request
     upload.encode_result(trainer.run_round(federation.model, assignment, send_delta=upload.send_delta))
     assert await upload.wait_for_offset() is None
+
+
+def test_a_label_check_after_the_delta_gives_the_same_versions_as_one_before_it(tmp_path):
+    sites = Cohort(3000, seed=1).split_sites(7)
+    sites["site-0"] = invert_labels(sites["site-0"], "days", is_binary=False)
+    expected, actual = (create_federation(tmp_path, sites) for _ in range(2))
+    trainer, repeated_rounds = actual._trainers["site-0"], []
+    run_round = functools.partial(trainer.run_round, send_delta=lambda _: None)
+
+    def answer_assignment(model, assignment, *, baselines, **options):
+        try:
+            result = run_round(model, assignment, baselines=(changed := dict(baselines)), **options)
+        except WithheldTaskError:
+            repeated_rounds.append(assignment.round_number)
+            result = run_round(model, assignment, baselines=(changed := dict(baselines)), **options)
+        baselines.update(changed)
+        return result
+
+    trainer.run_round = answer_assignment
+    for _ in range(10):
+        assert actual.run_round().model_hash == expected.run_round().model_hash
+        assert actual.withheld_tasks == expected.withheld_tasks
+    assert len(repeated_rounds) == 1 and "days" in actual.withheld_tasks["site-0"]
 
 
 def test_a_prefix_continues_only_the_bytes_that_the_replica_has():

@@ -54,6 +54,11 @@ class LabelChecker:
         self._released_version: int | None = None
         """The `base_version` of the last release of tables alone."""
 
+    @property
+    def is_deferrable(self) -> bool:
+        """Whether the round can train before its check. A budget's release must include the tables."""
+        return self.withheld_tasks == {} and self._ledger is None
+
     def check_labels(
         self,
         model: Model,

@@ -25,7 +25,7 @@ from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.early_upload import EarlyUpload
 from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
-from mtfed.site.rounds.training import SiteTrainer
+from mtfed.site.rounds.training import SiteTrainer, WithheldTaskError
 from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import SiteState, StateFile, StateVersion, read_recomputable_file
 from mtfed.site.versions.store import VersionStore
@@ -104,7 +104,7 @@ class Participation:
     ) -> bool:
         """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time.
 
-        Return False if the policy has changed meanwhile, so that the round needs another answer.
+        Return False if the policy or the label check's verdict has changed, so that it needs another answer.
         """
         self.last_decline = None
         self._progress.closed_round = assignment.round_number - 1
@@ -190,7 +190,11 @@ class Participation:
 
         subject = f"a training batch of round {assignment.round_number}"
         self._progress.enter_phase(Phase.TRAINING, subject, deadline=deadline)
-        result = await run_computation(train_model)
+        try:
+            result = await run_computation(train_model)
+        except WithheldTaskError:
+            await early_upload.wait_for_offset()  # Otherwise this prefix could replace the next answer's.
+            return False
         self._enter_upload_phase(assignment.round_number)
         pending = await run_computation(store_update)
         self._store.release_save()

@@ -4,7 +4,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, MutableMapping, Sequence
 
 import msgspec
 import numpy as np
@@ -16,7 +16,7 @@ from mtfed.data.rules.selection import read_directory_rules
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import DataMismatchError, VerificationError
+from mtfed.protocol.errors import DataMismatchError, MtfedError, VerificationError
 from mtfed.protocol.learning import SurvivorWeights, TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.rounds import Assignment
@@ -40,6 +40,10 @@ from mtfed.updates.limits import compute_delta_limit
 _logger = logging.getLogger(__name__)
 
 
+class WithheldTaskError(MtfedError):
+    """The result is discarded, and the round needs another `run_round`."""
+
+
 class SiteTrainer:
     """Trains under one configuration, on one state of the data. Its methods block.
 
@@ -51,6 +55,8 @@ class SiteTrainer:
         self.definition = definition
         self.data = data
         self._is_encoder_checked = False
+        self._repeated_round = 0
+        """The last round that raised `WithheldTaskError`. Its labels are not checked a second time."""
         self._split_inputs: tuple[Mapping[str, SurvivorWeights], str | None] = ({}, None)
         self._label_counts = data.label_counts
         self._subject_counts = data.label_counts | data.admission.noisy_counts
@@ -109,6 +115,7 @@ class SiteTrainer:
         """Train those tasks of `assignment` that the policy admits.
 
         A result that leaves a hospital must not have `has_paired_noise`. `LocalRound` has the callbacks.
+        With `send_delta` it can raise `WithheldTaskError`.
         """
         import torch
 
@@ -120,13 +127,19 @@ class SiteTrainer:
         output_assignment = msgspec.structs.replace(
             assignment, directive=self._splitter.split_directive(assignment.directive)
         )
+        # The check runs the encoder but seldom withholds a task, so it can overlap the delta's upload.
+        defers_check = send_delta is not None and self.label_checker.is_deferrable
+
+        def check_labels() -> Collection[str]:
+            tasks = self._splitter.repeat_values(self._label_counts)
+            model = split_model(base.in_force)
+            return self.label_checker.check_labels(model, output_assignment, tasks, report_progress)
+
         with translate_errors(DeclineReason.TRAINING_ERROR):
             self._apply_survivor_weights(base.trained, assignment, report_progress)
-            withheld_tasks = self.label_checker.check_labels(
-                split_model(base.in_force),
-                output_assignment,
-                self._splitter.repeat_values(self._label_counts),
-                report_progress,
+            is_repeated = self._repeated_round == assignment.round_number
+            withheld_tasks = (
+                (self.label_checker.withheld_tasks or ()) if defers_check or is_repeated else check_labels()
             )
         assigned_weights = {
             task: weight
@@ -190,8 +203,11 @@ class SiteTrainer:
                 check_trained_encoder(self.definition, base.in_force.encoder)
                 self._is_encoder_checked = True
             result = self._trainer.train_round(self._splitter.split_round(inputs))
-            self.label_checker.add_votes(output_assignment, result.tasks)
-            return clip_result(self._splitter.join_result(result))
+            if not (defers_check and loss_weights.keys() & check_labels()):
+                self.label_checker.add_votes(output_assignment, result.tasks)
+                return clip_result(self._splitter.join_result(result))
+        self._repeated_round = assignment.round_number
+        raise WithheldTaskError(f"round {assignment.round_number} has trained a task that is now withheld")
 
     def _apply_survivor_weights(
         self, model: Model, assignment: Assignment, report_progress: Callable[[], None]
