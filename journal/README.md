@@ -202,6 +202,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Class labels with only 0 and 1 were stored as booleans](classes-stored-as-booleans.md)
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
+- [Another tool's retractions and result times were ignored](columns-of-other-tools.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
 - [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)

@@ -10,6 +10,7 @@
 | Two tests with the coding `UNK` shared one code | A null flavor was a local system | Such a coding is ignored |
 | A system with a version was a local one, and a SNOMED unit was its number | The URL and the code were taken literally | The version is removed, and `unit` is used |
 | A fetus's heart rate was its mother's. All contained patients were one subject | `focus` was not read, and `#p` was an `id` | Such resources are counted and skipped |
+| A coded result without a display was the number 260385009 | The code was the text | It has its system, or the word of a common finding |
 | Pounds had no unit beside kilograms | A unit concept without a code was dropped | Its unit is `OMOP//8739`, which a mapping can convert |
 | Answers without a name, such as two organisms, were one category | Their numbers were removed like identifiers | A text with `//` is a code |
 | An overwritten Delta Lake table gave its removed rows too | Every Parquet file was read | A table with a log is refused, also of Iceberg and Hudi |

@@ -10,6 +10,7 @@
 | 30 hours in the emergency department before an admission | A survivor, readmitted after 5 minutes |
 | A death 3 hours before the recorded discharge | 30 days without readmission |
 | A death without a discharge, or with only a date in the week's last hours | `in_hospital` or `discharged` |
+| A death in hospital with only a month | A survivor |
 | A planned encounter, or a registry's death, after the last record | Complete follow-up |
 
 It is not rare. Of 151 labelled stays in the OMOP sample of MIMIC-IV, two continue within 15 minutes as another, and a third, which had no label, encloses one.

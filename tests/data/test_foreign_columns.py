@@ -8,15 +8,19 @@ import pytest
 
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
-from tests.data.samples import NOW, create_events, create_labels, load_features, state_rules, write_parquet
+from tests.data.samples import (
+    NOW,
+    create_events,
+    create_labels,
+    list_events,
+    load_features,
+    state_rules,
+    write_parquet,
+)
 from tests.support.commands import invoke_successfully
 
 FEATURES = [FeatureSpec(code="X"), FeatureSpec(code="Y")]
 TIME = NOW - timedelta(minutes=75)
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 def write_directory(directory, columns, names=("0.parquet",)):
@@ -37,7 +41,6 @@ def list_present_codes(directory):
     return [spec.code for spec, channels in zip(FEATURES, features[0], strict=True) if np.any(channels)]
 
 
-@mark_known_issue("a file with time_kind has no foreign columns with the names of facts")
 @pytest.mark.parametrize(
     ("name", "values"), [("status", ["full code", "do not resuscitate"]), ("batch", ["B12", "B13"])]
 )
@@ -51,7 +54,6 @@ def test_an_append_keeps_the_reading_of_another_subjects_rows(tmp_path, name, va
     assert list_present_codes(directory) == ["X", "Y"]
 
 
-@mark_known_issue("ForeignColumns omits retraction flags, and result times of type string")
 @pytest.mark.parametrize(
     "columns",
     [{"is_deleted": [False, True]}, {"storetime": [str(TIME), str(NOW + timedelta(hours=9))]}],
@@ -61,7 +63,6 @@ def test_a_retracted_or_later_result_is_no_feature(tmp_path, columns):
     assert list_present_codes(write_directory(tmp_path, columns)) in (["X"], None)
 
 
-@mark_known_issue("only the columns of MEDS are read from a partition's path")
 def test_a_status_partition_excludes_its_rows(tmp_path):
     names = [f"status={status}/0.parquet" for status in ("final", "entered-in-error")]
     assert list_present_codes(write_directory(tmp_path, {}, names)) in (["X"], None)
@@ -71,3 +72,48 @@ def test_a_stated_status_excludes_rows_that_have_two_status_columns(tmp_path):
     write_directory(tmp_path, {"order_status": ["completed"] * 2, "result_status": ["F", "W"]})
     state_rules(tmp_path, excluded_statuses=("W",))
     assert list_present_codes(tmp_path) in (["X"], None)
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected"),
+    [
+        ({"storetime": [f"{TIME:%Y-%m-%dT%H:%M}", f"{NOW:%Y-%m-%d}"]}, ["X"]),
+        ({"storetime": ["", "NULL"]}, ["X", "Y"]),
+        ({"storetime": ["3/4/24 08:00", ""]}, None),
+        ({"storetime": [f"{TIME}+08:00", ""]}, None),
+        ({"deleted_at": [None, TIME]}, ["X"]),
+        ({"is_deleted": ["N", "Y"], "status": ["final", "final"]}, ["X"]),
+        ({"is_deleted": [0, 0]}, ["X", "Y"]),
+    ],
+)
+def test_each_type_of_a_flag_or_a_result_time_is_read_or_refused(tmp_path, columns, expected):
+    assert list_present_codes(write_directory(tmp_path, columns)) == expected
+
+
+def test_a_result_time_with_an_offset_is_compared_in_utc(tmp_path):
+    texts = [
+        f"{time + timedelta(hours=8):%Y-%m-%dT%H:%M:%S}+08:00" for time in (TIME, NOW + timedelta(hours=1))
+    ]
+    for path in write_directory(tmp_path, {"storetime": texts}).rglob("*.parquet"):
+        write_parquet(
+            path, pl.read_parquet(path).with_columns(pl.col(pl.Datetime).dt.replace_time_zone("UTC"))
+        )
+    assert list_present_codes(tmp_path) == ["X"]
+
+
+@pytest.mark.parametrize(
+    ("columns", "names"),
+    [
+        ({"is_deleted": [False, True]}, ["0.parquet"]),
+        ({}, ["status=final/0.parquet", "status=cancelled/0.parquet"]),
+    ],
+    ids=["flag", "partition"],
+)
+def test_an_append_keeps_another_tools_retraction(tmp_path, columns, names):
+    directory = write_directory(tmp_path / "meds", columns, names)
+    (path := tmp_path / "today.csv").write_text(
+        f"subject_id,time,code,numeric_value\n1,{NOW + timedelta(days=1)},Z,1\n"
+    )
+    invoke_successfully("data", "import", path, "--append", "--output-directory", directory)
+    assert list_present_codes(directory) == ["X"]
+    assert "Z" in [event[2] for event in list_events(directory)]

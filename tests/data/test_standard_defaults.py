@@ -33,6 +33,7 @@ from tests.data.standard_records import (
     create_report,
     create_visit,
     format_instant,
+    run_command,
 )
 from tests.support.exports import create_concept, write_fhir_export, write_omop_export
 
@@ -169,6 +170,30 @@ def test_a_death_without_a_date_is_no_feature_and_gives_no_survivor(target, reco
     assert ([time.year for time in deaths], target.derive_labels("mortality")) == ([9999], [])
 
 
+@pytest.mark.parametrize(("disposition", "expected"), [("", []), ("exp", [True])])
+@pytest.mark.parametrize("death", [{"deceasedDateTime": f"{DISCHARGE:%Y-%m}"}, {"deceasedBoolean": True}])
+def test_only_the_disposition_labels_a_stay_before_a_death_without_a_day(
+    target, death, disposition, expected
+):
+    import_records(target, [create_patient(**death), *create_disposition({"text": disposition})])
+    assert target.derive_values("mortality") == expected
+
+
+def test_a_changed_answer_applies_to_an_export_that_is_imported_as_newer(target):
+    import_records(target, create_visits(discharged_to_source_value="20"), {"discharge disposition 20": True})
+    (export,) = (path.parent for path in target.parent.glob("*/visit_occurrence.csv"))
+    options = "--status", "discharge disposition 20=exclude", "--export-order", "newer", "--append"
+    run_command(
+        "data", "import", "--format", "omop", export, *options, "--output-directory", target.directory
+    )
+    assert list_codes(target) == STAY_CODES
+
+
+def test_a_parent_that_a_search_names_is_no_error(target):
+    import_records(target, [create_encounter(partOf=create_reference("Encounter?identifier=7"))])
+    assert list_codes(target) == ["WARD_ADMISSION", "WARD_DISCHARGE"]
+
+
 def test_a_person_may_have_its_death_and_a_source_gender(target):
     person = {"person_id": 1, "year_of_birth": 1950, "gender_concept_id": 0, "gender_source_value": "F"}
     import_records(target, create_visits() | {"person": [person | {"death_datetime": DISCHARGE}]})
@@ -208,8 +233,19 @@ def test_only_a_part_of_the_same_patients_stay_is_no_admission(target, is_parent
             (None, "Negative", None),
         ),
         ({"code": create_concept(f"{LOINC}|2.77", "2160-0"), "valueInteger": 2}, (2, None, None)),
+        ({"valueCodeableConcept": create_concept(SNOMED, "260385009")}, (None, "Negative", None)),
+        ({"valueCodeableConcept": create_concept(SNOMED, "3092008")}, (None, "SNOMED//3092008", None)),
     ],
-    ids=["half_ratio", "range", "limit", "snomed_unit", "interpretation", "versioned_system"],
+    ids=[
+        "half_ratio",
+        "range",
+        "limit",
+        "snomed_unit",
+        "interpretation",
+        "versioned_system",
+        "answer",
+        "organism",
+    ],
 )
 def test_a_result_keeps_its_meaning(target, elements, expected):
     import_records(target, [create_observation(**elements)])

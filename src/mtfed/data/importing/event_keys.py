@@ -6,7 +6,8 @@ from dataclasses import dataclass
 import polars as pl
 
 from mtfed.data.importing.births import list_birth_codes
-from mtfed.data.meds.events import TIME_RANGE, ForeignColumns
+from mtfed.data.meds.events import TIME_RANGE
+from mtfed.data.meds.foreign_columns import ForeignColumns
 from mtfed.data.rules import calendar, times
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import DataRules
@@ -74,7 +75,8 @@ class EventDescriber:
         modifier_names = [name for name in self.modifier_columns if name not in ignored_names]
         for shard in (shard for shard in shards if shard.rows.height):
             columns = ForeignColumns(shard.column_types, modifier_names, ignored_names)
-            rows = columns.add_facts(convert_rows(shard.rows, shard.zone), shard.rows, _convert_times)
+            rows = convert_rows(columns.remove_false_facts(shard.rows), shard.zone)
+            rows = columns.add_facts(rows, shard.rows, _convert_times)
             if "batch" in shard.rows:  # Another tool's column may have the name of a fact.
                 batch = select_batch(shard.rows.columns)
                 facts = (

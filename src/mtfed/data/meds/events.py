@@ -4,7 +4,7 @@ import io
 import json
 import os
 import tempfile
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -14,14 +14,12 @@ import polars as pl
 import pyarrow as pa
 
 from mtfed.data.meds.directory import METADATA_FILE
+from mtfed.data.meds.foreign_columns import FACT_TYPES, ForeignColumns, fill_columns, list_fact_columns
 from mtfed.data.meds.parquet import ParquetReader, translate_errors
 from mtfed.data.pipeline import map_ahead
 from mtfed.data.rules.normalization import STORED_SCHEMA
 from mtfed.data.rules.zones import compute_offsets
-from mtfed.data.sources.csv.table import normalize_column_name
-from mtfed.data.sources.roles import KNOWN_TIME, STATUS, propose_role
-from mtfed.data.store.facts import DATE, INSTANT, TIME_TYPE, is_birth, select_period_end
-from mtfed.data.store.versions import VERSIONS_COLUMN, VERSIONS_TYPE
+from mtfed.data.store.facts import DATE, TIME_TYPE, is_birth, select_period_end
 from mtfed.protocol.errors import DataError
 from mtfed.storage.files import translate_write_errors
 
@@ -29,11 +27,6 @@ FRAME_ROW_COUNT = 500_000
 """A frame has about this many rows, unless one subject has more."""
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
 _KEY_COLUMNS = ("subject_id", "time", "code")
-_MEDS_COLUMNS = ("unit", "text_value")
-_FACT_TYPES = {
-    **{name: kind for name, kind in STORED_SCHEMA.items() if name not in (*_KEY_COLUMNS, *VALUE_COLUMNS)},
-    VERSIONS_COLUMN: VERSIONS_TYPE,
-}
 TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
 """Databases write `infinity` as the largest integer, which no library can print or convert to a zone."""
 
@@ -102,89 +95,31 @@ def iterate_file_events(
 ) -> Iterator[pl.DataFrame]:
     """Yield those columns of `STORED_SCHEMA` that `file` has, or that its other columns and types imply."""
     value_columns = _list_value_columns(file)
-    fact_columns = _list_fact_columns(file.column_types)
+    fact_columns = list_fact_columns(file.column_types)
     foreign = ForeignColumns(file.column_types, modifier_columns, ignored_columns)
     optional_columns = [*value_columns, *fact_columns, *foreign.names]
     for batch in file.iterate_batches(_KEY_COLUMNS, list(dict.fromkeys(optional_columns))):
         values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
         with translate_errors(file.path):
+            batch = foreign.remove_false_facts(batch)
             events = batch.select(
                 "subject_id",
                 zone_check.convert_times(file, batch["time"]),
                 pl.col("code").cast(pl.String),
-                *(pl.col(name).cast(_FACT_TYPES[name]) for name in fact_columns if name in batch),
+                *(pl.col(name).cast(FACT_TYPES[name]) for name in fact_columns if name in batch),
                 numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
             )
             events = foreign.add_facts(events, batch, lambda times: zone_check.convert_times(file, times))
             if batch["time"].dtype == pl.Date:
                 time, kind = pl.col("time"), pl.when(pl.col("time").is_not_null()).then(pl.lit(DATE))
-                events = _fill_columns(events, local_time=time, time_kind=kind).with_columns(
+                events = fill_columns(events, local_time=time, time_kind=kind).with_columns(
                     time=pl.when(is_birth(pl.col("code"))).then(time).otherwise(select_period_end(time, kind))
                 )
             elif (zone := file.get_zone("time")) and zone != "UTC":
                 is_foreign = pl.col("time_kind").is_null() if "time_kind" in events else pl.lit(True)
                 offsets = pl.when(is_foreign).then(compute_offsets(events["time"], zone))
-                events = _fill_columns(events, utc_offset_seconds=offsets)
+                events = fill_columns(events, utc_offset_seconds=offsets)
         yield events.drop_nulls(["subject_id", "code"])
-
-
-def _list_fact_columns(column_types: Mapping[str, pa.DataType]) -> tuple[str, ...]:
-    """Another tool's column may have the name of a fact, such as `batch`, with another meaning."""
-    return tuple(_FACT_TYPES) if "time_kind" in column_types else _MEDS_COLUMNS
-
-
-def _is_instant_type(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_timestamp(data_type) or pa.types.is_date(data_type))
-
-
-class ForeignColumns:
-    """Another tool's columns that hold a result time, such as `storetime`, a status or a code modifier."""
-
-    def __init__(
-        self,
-        column_types: Mapping[str, pa.DataType],
-        modifier_columns: Sequence[str],
-        ignored_columns: Collection[str],
-    ) -> None:
-        other_names = {*_list_fact_columns(column_types), *modifier_columns, *ignored_columns}
-        roles = {
-            name: propose_role(normalize_column_name(name), {"code"})
-            for name in sorted(column_types.keys() - other_names)
-        }
-        self._modifier_names = [name for name in modifier_columns if name in column_types]
-        self._status_names = [
-            name
-            for name, role in roles.items()
-            if role == STATUS and not pa.types.is_nested(column_types[name])
-        ]
-        self._time_names = [
-            name
-            for name, role in roles.items()
-            if KNOWN_TIME in (name, role) and _is_instant_type(column_types[name])
-        ]
-        self.names = [*self._modifier_names, *self._status_names, *self._time_names]
-
-    def add_facts(
-        self, events: pl.DataFrame, rows: pl.DataFrame, convert_times: Callable[[pl.Series], pl.Series]
-    ) -> pl.DataFrame:
-        """Fill the facts of `events` from their `rows` in the file. Among result times, a DATE is 00:00."""
-        for fact, names in (("modifier", self._modifier_names), ("status", self._status_names)):
-            if names:
-                parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
-                events = _fill_columns(
-                    events, **{fact: pl.lit(rows.select(parts.replace("", None)).to_series())}
-                )
-        if times := [rows[name] for name in self._time_names]:
-            latest = pl.select(pl.max_horizontal(map(convert_times, times))).to_series()
-            kind = DATE if all(column.dtype == pl.Date for column in times) else INSTANT
-            events = _fill_columns(events, known_time=pl.lit(latest), known_time_kind=pl.lit(kind))
-        return events
-
-
-def _fill_columns(events: pl.DataFrame, **values: pl.Expr) -> pl.DataFrame:
-    return events.with_columns(
-        pl.coalesce(name, value) if name in events else value.alias(name) for name, value in values.items()
-    )
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

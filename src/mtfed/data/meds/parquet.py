@@ -22,6 +22,8 @@ from mtfed.data.meds.partitions import (
     has_ward_directories,
     read_partition_values,
 )
+from mtfed.data.sources.csv.table import normalize_column_name
+from mtfed.data.sources.roles import RETRACTED, STATUS, propose_role
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
@@ -94,6 +96,10 @@ def _find_footer_offset(file: BinaryIO) -> int:
     return file.seek(-_TRAILER_SIZE, os.SEEK_END) - int.from_bytes(file.read(4), "little")
 
 
+def is_status_name(name: str) -> bool:
+    return propose_role(normalize_column_name(name), {"code"}) in (STATUS, RETRACTED)
+
+
 class ParquetReader:
     """One Parquet file, or a whole Delta Lake table if `path` is its log directory."""
 
@@ -124,11 +130,13 @@ class ParquetReader:
         self.partition_values = {
             name: value or None
             for name, value in read_partition_values(path.parent).items()
-            if name in _PARTITION_TYPES and name not in types
+            if name not in types and (name in _PARTITION_TYPES or is_status_name(name))
         }
         if "unit" in self.partition_values and has_ward_directories(path):
             del self.partition_values["unit"]
-        self.column_types = types | {name: _PARTITION_TYPES[name] for name in self.partition_values}
+        self.column_types = types | {
+            name: _PARTITION_TYPES.get(name, pa.string()) for name in self.partition_values
+        }
 
     def select_subjects(self, subject_ids: pl.Series) -> "ParquetReader":
         """Return a reader that drops the rows of other subjects before it converts them."""

@@ -13,7 +13,9 @@ _MAXIMUM_CATEGORY_LENGTH = 128
 _DATE_OR_IDENTIFIER = r"\S*\d{4}\S*(?:\s+\d\d?:\d\d\S*)?"
 _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
-_TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d|\w+//[\w.-]+)$"
+_TERMINOLOGY_CODE = (
+    r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d|[\w.:-]+[^\W_]//[\w.-]+)$"
+)
 """A whole text that is a code, such as I5023, H40.1131, 2160-0 or SNOMED//3092008."""
 NUMERIC_CODE_PATTERN = r"^(?:\d{3,5}|\d{2,3}\.\d{1,2})$"
 """A code of ICD-9 or CPT, which the import also reads as a number."""

@@ -23,6 +23,13 @@ def select_cell(index: int | None) -> pl.Expr:
     return pl.lit("") if index is None else pl.col(str(index))
 
 
+def select_retraction(cell: pl.Expr) -> pl.Expr:
+    """Return the status that a cell of a retraction column gives, or null."""
+    return pl.when(~is_missing(cell) & ~cell.str.to_lowercase().is_in(FALSE_CELLS)).then(
+        pl.lit(RETRACTED_STATUS)
+    )
+
+
 class EventLayout:
     def __init__(self, table: SourceTable) -> None:
         self._table = table
@@ -50,9 +57,7 @@ class EventLayout:
         if (index := self._table.find_column("date")) is not None:
             time = join_date(select_cell(index), time)
         statuses = [drop_missing(select_cell(index)) for index in self._table.find_columns(roles.STATUS)]
-        for cell in map(select_cell, self._table.find_columns(roles.RETRACTED)):
-            is_set = ~is_missing(cell) & ~cell.str.to_lowercase().is_in(FALSE_CELLS)
-            statuses.append(pl.when(is_set).then(pl.lit(RETRACTED_STATUS)))
+        statuses += map(select_retraction, map(select_cell, self._table.find_columns(roles.RETRACTED)))
         return {
             "identifier": self._select_role("subject_id"),
             "time": time,

@@ -12,7 +12,7 @@ import polars as pl
 import pyarrow as pa
 
 from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
-from mtfed.data.meds.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.meds.parquet import ParquetReader, is_status_name, read_table, translate_errors
 from mtfed.data.meds_writer import write_table
 from mtfed.data.pipeline import map_ahead
 from mtfed.data.store.facts import DATE, EXACT, INSTANT, NO_TIME, OFFSET, TIME_TYPE, select_event_time
@@ -235,7 +235,10 @@ class ShardSet:
         files = [ParquetReader(path) for path in {path.parent: path for path in paths}.values()]
         if (directory / "_delta_log").exists() or any(file.is_in_delta_table for file in files):
             raise DataError(f"{directory} is a Delta Lake table; change its rows with a Delta Lake tool")
-        if file := next((file for file in files if file.partition_values), None):
+        # A rewritten file has its status as a column, which overrides the path.
+        if file := next(
+            (file for file in files if not all(map(is_status_name, file.partition_values))), None
+        ):
             raise DataError(
                 f"{directory} is partitioned by {', '.join(file.partition_values)}; change its rows with the "
                 "tool that wrote it"

@@ -21,6 +21,7 @@ from mtfed.data.rules.normalization import ReadRules, annotate_events, remove_ex
 from mtfed.data.rules.records import DataRules, StatedRules
 from mtfed.data.rules.selection import add_site_rules, read_directory_rules
 from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH
+from mtfed.data.store.facts import MONTH, YEAR
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
@@ -74,6 +75,14 @@ def list_parts(update: Update) -> dict[str, Part]:
     }
 
 
+def _mark_undated_deaths(events: pl.DataFrame) -> pl.DataFrame:
+    """A death with only a month or a year may be within a stay that ended long before that period's end."""
+    if "time_kind" not in events:
+        return events
+    deaths = events.filter(pl.col("time_kind").is_in([MONTH, YEAR]), code=DEATH)
+    return pl.concat([events, deaths.with_columns(code=pl.lit(UNDATED_DEATH))]) if deaths.height else events
+
+
 class PartReader:
     def __init__(self, update: Update, site_rules: StatedRules | None, *, isolates_subjects: bool) -> None:
         policy = ReadPolicy(isolates_subjects=isolates_subjects)
@@ -118,7 +127,9 @@ class PartReader:
             for batch in self._iterate_batches(file)
         )
         for events in filter(len, group_subjects(files, batches, self._temporary_directory)):
-            events = annotate_events(events, self._rules).filter(pl.col("defect").is_null())
+            events = annotate_events(_mark_undated_deaths(events), self._rules).filter(
+                pl.col("defect").is_null()
+            )
             keys = self._rules.codes.table.select("modifier", "suffix")[events["key_index"]]
             yield (
                 events.select("subject_id", "time", "code", "numeric_value", "unit", *keys)

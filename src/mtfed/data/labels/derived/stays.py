@@ -41,10 +41,10 @@ def resolve_stays(slots: Sequence[Slot], *, has_undated_death: bool) -> tuple[li
     """Return the stays in the sorted `slots` of one subject, and the time of its death."""
     stays = _join_stays(_pair_boundaries(slots))
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
-        return stays, _apply_death(stays, death)
-    if has_undated_death and stays:
+        death = _apply_death(stays, death)
+    if has_undated_death and stays and stays[-1].end != death:
         stays[-1].is_ambiguous = True
-    return stays, None
+    return stays, death
 
 
 def _pair_boundaries(slots: Sequence[Slot]) -> list[Stay]:

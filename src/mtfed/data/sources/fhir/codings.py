@@ -24,6 +24,16 @@ _NAMES = {system: name for name, systems in _VOCABULARIES.items() for system in 
 _NULL_SYSTEM = re.compile(r"(?i)(?:nullflavor|data-absent-reason|2\.16\.840\.1\.113883\.5\.1008)/?$")
 """Such a coding states that there is no code."""
 _SYSTEM_VERSION = re.compile(r"\|.*|(?<=snomed\.info/sct)/\d.*")
+_ANSWERS = {
+    "SNOMED//10828004": "Positive",
+    "SNOMED//260385009": "Negative",
+    "SNOMED//260373001": "Detected",
+    "SNOMED//260415000": "Not detected",
+    "SNOMED//373066001": "Yes",
+    "SNOMED//373067005": "No",
+}
+_IDENTIFIER = re.compile(r"^\d{6,}$|^LA\d+-\d$")
+"""Of SNOMED CT, or of LOINC's answers."""
 _SYSTEM_PREFIX = re.compile(r"^(?:https?://(?:www\.)?|urn:oid:)")
 _REFERENCE = re.compile(r"(?:urn:(?:uuid|oid):|(?:.*/)?(?P<type>[A-Z][A-Za-z]+)/)?(?P<id>[^/?]+)")
 _VERSION_SUFFIX = re.compile(r"/_history/[^/]*$")
@@ -70,6 +80,15 @@ def get_text(concept: Concept | None) -> str:
     return re.sub(r" \((?:qualifier value|finding)\)$", "", next(filter(None, texts), "").strip())
 
 
+def format_answer(concept: Concept | None) -> str:
+    """Return the text of a coded result. An identifier without words has its system, so it is no number."""
+    codings, text = list_codings(concept), get_text(concept)
+    if not (codings and text == codings[0].code and _IDENTIFIER.search(text)):
+        return text
+    names = list_codes(concept)
+    return next((_ANSWERS[name] for name in names if name in _ANSWERS), names[0])
+
+
 @functools.lru_cache(maxsize=1 << 16)
 def _parse_reference(text: str, resource_type: str) -> str:
     if text.startswith("#"):  # The `id` of a contained resource is unique only within its container.
@@ -82,3 +101,8 @@ def _parse_reference(text: str, resource_type: str) -> str:
 def get_target_id(reference: Reference | None, resource_type: str) -> str:
     """Return the `id` in a relative or absolute URL or a UUID. It is empty for another type of resource."""
     return _parse_reference(reference.reference, resource_type) if reference and reference.reference else ""
+
+
+def find_linked_id(reference: Reference | None, resource_type: str) -> str:
+    """Like `get_target_id`, for a link that the events do not need. It is empty for a search."""
+    return "" if reference and "?" in reference.reference else get_target_id(reference, resource_type)

@@ -5,7 +5,14 @@ from typing import NamedTuple
 
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.sources.fhir import resources
-from mtfed.data.sources.fhir.codings import get_target_id, get_text, list_codes, list_plain_codes
+from mtfed.data.sources.fhir.codings import (
+    find_linked_id,
+    format_answer,
+    get_target_id,
+    get_text,
+    list_codes,
+    list_plain_codes,
+)
 from mtfed.data.sources.standard import codes
 from mtfed.data.sources.standard.table import AT_END, REPORT_CODE
 
@@ -124,7 +131,7 @@ def _format_result(result: resources.Result) -> tuple[str, str, str, str]:
         for comparator, limit in ((">=", limits.low), ("<=", limits.high)):
             if limit and limit.value is not None:
                 return f"{limit.value:.9g}", comparator, "", _get_unit(limit)
-    text = result.value_string.strip() or get_text(result.value_codeable_concept)
+    text = result.value_string.strip() or format_answer(result.value_codeable_concept)
     findings = (_INTERPRETATIONS.get(code, "") for code in list_plain_codes(*result.interpretation))
     return "", "", text or next(filter(None, findings), ""), ""
 
@@ -144,13 +151,13 @@ def _get_unit(quantity: resources.Quantity) -> str:
 def _has_other_focus(observation: resources.Observation) -> bool:
     """Decide whether the result is that of another person, such as a fetus or a donor."""
     for focus in observation.focus:
-        target = get_target_id(focus, "Patient")
+        target = find_linked_id(focus, "Patient")
         if target and target == get_target_id(observation.subject, "Patient"):
             return False
         if (
             target
             or not focus.reference
-            or get_target_id(focus, "RelatedPerson")
+            or find_linked_id(focus, "RelatedPerson")
             or focus.reference[0] == "#"
         ):
             return True
@@ -178,7 +185,7 @@ def format_linked_ids(resource: object) -> str | None:
         name, references = "Condition", [item.condition for item in resource.diagnosis if item.condition]
     else:
         return None
-    targets = (get_target_id(item, name) for item in references if "?" not in item.reference)
+    targets = (find_linked_id(item, name) for item in references)
     return " ".join(sorted({f"{name}/{target}" for target in targets if target})) or None
 
 

@@ -12,7 +12,7 @@ from mtfed.data.meds.directory import EVENTS_DIRECTORY, list_parquet_files
 from mtfed.data.meds.identifiers import read_original_identifiers
 from mtfed.data.meds.parquet import ParquetReader
 from mtfed.data.sources.fhir import events, resources
-from mtfed.data.sources.fhir.codings import get_target_id
+from mtfed.data.sources.fhir.codings import find_linked_id, get_target_id
 from mtfed.data.sources.fhir.encounters import Parent, describe_encounter, describe_parent
 from mtfed.data.sources.fhir.files import (
     Medications,
@@ -162,7 +162,7 @@ class _FileReader:
         if subject and encounter.period and encounter.period.start:
             parent = None
             if encounter.part_of:
-                parent = self._find_parents().get(get_target_id(encounter.part_of, "Encounter"))
+                parent = self._find_parents().get(find_linked_id(encounter.part_of, "Encounter"))
                 if parent is None:
                     self._report.count_record("partOf is no known Encounter, so it is no admission", line)
             facts = describe_encounter(encounter, subject, parent)
@@ -269,7 +269,7 @@ def _find_parents(paths: Sequence[Path], directory: Path) -> dict[str, Parent]:
             for header, content in file.iterate_resources(b'"Encounter"'):
                 if header.resource_type == "Encounter":
                     encounter = decode_resource(content, resources.Encounter)
-                    parent_ids.add(get_target_id(encounter.part_of, "Encounter"))
+                    parent_ids.add(find_linked_id(encounter.part_of, "Encounter"))
                     if subject := get_target_id(encounter.subject, "Patient"):
                         parents[header.id] = describe_parent(encounter, subject)
     if keys := {f"Encounter/{name}": 0 for name in parent_ids - {"", *parents}}:

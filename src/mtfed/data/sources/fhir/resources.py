@@ -74,7 +74,7 @@ class Patient(Resource):
     gender: str = ""
     birth_date: str = ""
     deceased_date_time: str = ""
-    deceased_boolean: bool = False
+    deceased_boolean: bool | None = None
 
 
 class Hospitalization(Element):
