@@ -215,6 +215,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [OMOP appends lost stays and kept corrected rows](identifiers-judged-by-table.md)
 - [A complete nightly export stopped at a corrected daily result](daily-result-stopped-an-append.md)
 - [Billed diagnoses and late results of OMOP and FHIR were known too early](billed-records-known-too-early.md)
+- [An outcome column and a turnaround time were known at the row's time](outcome-columns-and-turnaround-times.md)
+- [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
+- [A later rule missed a row's second status column](second-status-column.md)
+- [What an undo, an append and an erasure left behind](leftovers-of-directory-changes.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [A correction deleted the result in another unit](correction-deleted-another-unit.md)

@@ -11,6 +11,7 @@ predicted risk from .06 to .69.
 | A Procedure has an ICD and a SNOMED coding | Each coding was judged alone | One billed coding makes all billed |
 | Only `Encounter.diagnosis` links a Condition | It was not read | The start of the encounter stores the links, so the two may come in any exports |
 | A report names a panel, whose `hasMember` has the organism | Only `result` was followed | Members get the panel's time, through any depth |
+| The report is in a later export than its result | Reports applied only to their own export | The export repeats the stored result with the report's time |
 | An OMOP culture has its result at the specimen's time | OMOP has no time of reporting | The result is known 5 days later |
 
 **Nesting follows the times, not `partOf`.** That also covers OMOP's nested visits and the wards that 0.5.0 stored without a parent. The same

@@ -28,7 +28,12 @@ visits may share a date, but not a time of day or several days.
 **Wrong guess.** A replay without an answer used `replace` for visits, so an export under `add` seemed to depend on its order and was
 refused. The default there is now `add`, which removes nothing.
 
-**Cost.** An export with only dates stops once at a visit that nothing decides. Events have two more boolean columns, and a batch's record
+**Checked** on generated jobs of 60 patients and five nights with corrected values, ends and dispositions, in all 24 combinations of four kinds of
+numbering, dates or times, and three answers. 22 equalled one import of the last state. The other two were exports of only changes under
+`add`, which keeps both values as it says. No complete export with stable identifiers or numbered from 1 raised a question.
+
+**Cost.** Appending the whole OMOP sample of 270,515 events again took 14.0 and 15.1 s of one core, against 12.3 and 12.9 s before, and its
+events need the same space. An export with only dates stops once at a visit that nothing decides. Events have two more boolean columns, and a batch's record
 has `changed_visits`; both belong to the unreleased batch format 2. `test_the_answer_decides_on_another_stay_of_a_stored_date` asserted the
 second row's bug, and now gives the answer about visits, with the same expected events.
 
