@@ -15,6 +15,9 @@
 | Answers without a name, such as two organisms, were one category | Their numbers were removed like identifiers | A text with `//` is a code |
 | An overwritten Delta Lake table gave its removed rows too | Every Parquet file was read | A table with a log is refused, also of Iceberg and Hudi |
 
+An independent test of the fix found that a `focus` without a readable type was taken for a person, which dropped a pressure whose focus was its arterial
+line. Now only a person's type or name does that.
+
 More built-in units and answers were rejected: they would rename what earlier imports stored under the source's spelling.
 
 **Not fixed.** A table's `6/15` and `6/30` both have the number 6. Only the other rows of the code can tell an acuity from a coma score, and a derived schema

@@ -33,6 +33,10 @@ A stay of under 24 hours is not joined to the next, as an emergency visit of tha
 earlier discharge, because `first: [death, discharge]` would then give another class.
 
 **Cost.** The templates have new hashes, which each site must accept, and release 0.5.0 refuses the key. A real readmission within 6 hours counts as a
-transfer. A table that repeats each admission's row, but not its discharge's, has no labels: it equals an ICU visit at the start of an ongoing stay.
+transfer. All six templates take 7.2 s of CPU instead of 5.0 s for 10,000 stays, on one overloaded core. The first version took 9.8 s, most of the
+difference in small Polars queries for each predicate.
+
+**An independent test of the fix** found that overlapping daily files repeat an admission's row, which removed the stay's labels: it equals an ICU visit at the
+start of an ongoing stay. Only OMOP and FHIR store each encounter once, so elsewhere a second start at one time now counts only if it has its own end.
 
 **Tests.** `test_stays.py`, and those of stays in `test_standard_labels.py`.

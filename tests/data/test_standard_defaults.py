@@ -194,6 +194,37 @@ def test_a_parent_that_a_search_names_is_no_error(target):
     assert list_codes(target) == ["WARD_ADMISSION", "WARD_DISCHARGE"]
 
 
+def test_an_intensive_care_visit_at_the_start_of_an_ongoing_stay_has_no_label(target):
+    visits = [
+        create_visit(visit_type_concept_id=32220),
+        create_visit(visit_occurrence_id=2, visit_concept_id=32037),
+    ]
+    import_records(target, {"visit_occurrence": visits})
+    assert target.derive_labels("mortality") == []
+
+
+def test_only_another_person_as_the_focus_skips_a_result(target):
+    own = [
+        {"reference": "Device/1"},
+        {"reference": "Patient/1"},
+        {"reference": "urn:uuid:7"},
+        {"type": "Device", "display": "Arterial line"},
+        {"reference": "#site"},
+    ]
+    others = [
+        {"reference": "Patient/2"},
+        {"reference": "urn:uuid:8", "type": "RelatedPerson"},
+        {"reference": "#fetus"},
+    ]
+    contained = [{"resourceType": "BodyStructure", "id": "site"}, {"resourceType": "Patient", "id": "fetus"}]
+    results = (
+        create_observation(str(index), valueInteger=index, focus=[focus], contained=contained)
+        for index, focus in enumerate(own + others)
+    )
+    import_records(target, list(results))
+    assert sorted(row["numeric_value"] for row in target.read_stored_rows()) == list(range(len(own)))
+
+
 def test_a_person_may_have_its_death_and_a_source_gender(target):
     person = {"person_id": 1, "year_of_birth": 1950, "gender_concept_id": 0, "gender_source_value": "F"}
     import_records(target, create_visits() | {"person": [person | {"death_datetime": DISCHARGE}]})

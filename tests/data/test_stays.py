@@ -60,14 +60,20 @@ def test_a_death_ends_its_stay(tmp_path, events):
     "events",
     [
         list_boundaries((0,), (30, 80), (100, 150)),
-        list_boundaries((0,), (0, 80)),
         [*list_boundaries((0,)), (300 * DAY, DEATH)],
         [*list_boundaries((0, 72)), (None, DEATH)],
     ],
-    ids=["within_an_open_stay", "at_the_start_of_an_open_stay", "death_much_later", "undated_death"],
+    ids=["within_an_open_stay", "death_much_later", "undated_death"],
 )
 def test_a_stay_with_an_unknown_outcome_has_no_label(tmp_path, events):
     assert derive_outcomes(tmp_path, events) == [[], [], [], []]
+
+
+@pytest.mark.parametrize("indexes", [(0,), (1,), (0, 1), (0, 3), (2,), (0, 1, 2, 3)])
+def test_a_repeated_row_changes_no_label(tmp_path, indexes):
+    events = list_boundaries((0, 72), (400, 500))
+    repeated = events + [events[index] for index in indexes]
+    assert derive_outcomes(tmp_path / "repeated", repeated) == derive_outcomes(tmp_path / "plain", events)
 
 
 def test_a_missing_discharge_does_not_affect_a_much_later_stay(tmp_path):

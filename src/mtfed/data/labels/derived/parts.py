@@ -9,6 +9,7 @@ from typing import NamedTuple
 import polars as pl
 from msgspec.structs import replace
 
+from mtfed.data.labels.derived.kinds import KindedEvents, index_kinds
 from mtfed.data.labels.derived.predicates import CodeFilter
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.events import TimeZoneCheck, group_subjects, iterate_file_events
@@ -21,7 +22,7 @@ from mtfed.data.rules.normalization import ReadRules, annotate_events, remove_ex
 from mtfed.data.rules.records import DataRules, StatedRules
 from mtfed.data.rules.selection import add_site_rules, read_directory_rules
 from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH
-from mtfed.data.store.facts import MONTH, YEAR
+from mtfed.data.store.facts import ENCOUNTER_ID, MONTH, YEAR
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
@@ -115,12 +116,21 @@ class PartReader:
         )
         return max((time for time in last_times if isinstance(time, datetime)), default=None)
 
-    def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[pl.DataFrame]:
+    def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[KindedEvents]:
         """Yield sorted frames of the current results, each at the time at which it took place.
 
-        An event's `code` may end with its `modifier`, and with the `suffix` that its text result gives.
+        `has_encounter_ids` marks the subjects of OMOP and FHIR exports, which store each encounter once.
         """
         files = list(map(ParquetReader, paths))
+        identified_ids = [
+            batch.drop_nulls()["subject_id"].unique()
+            for file in files
+            if file.column_types.keys() >= {ENCOUNTER_ID, "time_kind"}
+            for batch in file.iterate_batches(["subject_id", ENCOUNTER_ID])
+        ]
+        is_identified = (
+            pl.col("subject_id").is_in(pl.concat(identified_ids).implode()) if identified_ids else False
+        )
         batches = (
             codes.filter_events(batch).drop("known_time", VERSIONS_COLUMN, strict=False)
             for file in files
@@ -131,8 +141,16 @@ class PartReader:
                 pl.col("defect").is_null()
             )
             keys = self._rules.codes.table.select("modifier", "suffix")[events["key_index"]]
-            yield (
-                events.select("subject_id", "time", "code", "numeric_value", "unit", *keys)
+            yield index_kinds(
+                events.select(
+                    "subject_id",
+                    "time",
+                    "code",
+                    "numeric_value",
+                    "unit",
+                    *keys,
+                    has_encounter_ids=is_identified,
+                )
                 .with_columns(pl.when(pl.col("code") != UNDATED_DEATH).then("time"))
                 .remove(is_maximum_date(pl.col("time")))
                 .sort("subject_id", "time")

@@ -1,14 +1,14 @@
 """Finding the events of a definition's predicates, by their codes after the site's mapping."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 
 import polars as pl
 
+from mtfed.data.labels.derived.kinds import Kind
 from mtfed.data.rules.codes import get_stated_unit
 from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.result_words import UNAMBIGUOUS_WORDS, select_word_class, select_word_number
 from mtfed.data.rules.text_results import parse_texts
 from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.store.facts import add_missing_columns
@@ -22,11 +22,6 @@ from mtfed.protocol.task_definitions.records import (
 )
 from mtfed.protocol.task_definitions.syntax import parse_duration
 
-KIND_COLUMNS = ("code", "modifier", "suffix")
-
-_BLOOD_SPECIMEN = (
-    r"(?i)^(?:arterial|venous|capillary|mixed|central|peripheral|whole|blood|serum|plasma|[动静]脉血|\W)+$"
-)
 _VALUE = pl.col("numeric_value")
 _EXTENSION_SCHEMA = pl.Schema({"modifier": pl.String, "text_value": pl.String})
 _TOLERANCE = 1e-6
@@ -44,31 +39,20 @@ def select_codes(predicate: Predicate, codes: pl.Series) -> pl.Series:
         raise DataError(f"cannot use the regular expression {selector.regex!r}: {error}") from error
 
 
-def match_kinds(predicate: Predicate, kinds: pl.DataFrame) -> pl.DataFrame:
-    """Select the rows of `kinds`, which has `KIND_COLUMNS`, that count for `predicate`. Add `word_number`.
-
-    A text result is two events: one with its code, and one whose code has its `suffix`.
-    """
-    code, modifier, suffix = map(pl.col, KIND_COLUMNS)
-    result_code = code.str.strip_suffix(suffix.fill_null(""))
-    specimen = pl.when(modifier.str.contains(_BLOOD_SPECIMEN)).then("//" + modifier).otherwise(pl.lit(""))
-    test_code = result_code.str.strip_suffix(specimen)
-    plain_code = pl.when(result_code != code).then(test_code + suffix).otherwise(test_code)
-
-    def is_matched(*names: pl.Expr) -> pl.Series:
-        columns = [kinds.select(name).to_series() for name in names]
-        codes = select_codes(predicate, pl.concat(columns).unique()).implode()
-        return pl.select(pl.any_horizontal(column.is_in(codes) for column in columns)).to_series()
-
-    has_own_match = is_matched(code, plain_code)
-    repeats_result = is_matched(result_code, test_code) & (result_code != code)
+def match_kinds(predicate: Predicate, kinds: Sequence[Kind]) -> dict[int, float | None]:
+    """Return the indexes of the `kinds` that count for `predicate`, with the number that a word gives."""
+    names = {name for kind in kinds for name in kind.codes | kind.result_codes}
+    codes = set(select_codes(predicate, pl.Series(list(names), dtype=pl.String)))
     has_limits = (predicate.value_min, predicate.value_max) != (None, None)
-    word = suffix.str.strip_prefix("//")
-    has_number = (select_word_class(word) & int(UNAMBIGUOUS_WORDS) != 0) & repeats_result
-    has_number &= has_limits and not (predicate.unit or predicate.change_from_baseline)
-    return kinds.with_columns(word_number=pl.when(has_number).then(select_word_number(word))).filter(
-        (has_own_match & (has_limits | ~repeats_result)) | pl.col("word_number").is_not_null()
-    )
+    reads_words = has_limits and not (predicate.unit or predicate.change_from_baseline)
+    matches: dict[int, float | None] = {}
+    for index, kind in enumerate(kinds):
+        repeats_result = not codes.isdisjoint(kind.result_codes)
+        if repeats_result and reads_words and kind.word_number is not None:
+            matches[index] = kind.word_number
+        elif not codes.isdisjoint(kind.codes) and (has_limits or not repeats_result):
+            matches[index] = None
+    return matches
 
 
 def _list_codes(predicate: Predicate) -> tuple[str, ...]:
@@ -121,7 +105,7 @@ class CodeFilter:
                 for code, name in names.items()
                 if name in used or not self._keys.isdisjoint(map(normalize_spelling, (code, name)))
             ]
-        if self._patterns:
+        if self._patterns and any(events[name].count() for name in _EXTENSION_SCHEMA if name in events):
             self._used_codes += self._list_extended_matches(events)
         return events.filter(pl.col("code").is_in(self._used_codes))
 

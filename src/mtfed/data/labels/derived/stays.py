@@ -35,11 +35,15 @@ class Stay:
     has_end: bool = True
     is_ambiguous: bool = False
     """Whether it may be a part of another stay, or its outcome is unknown. Its events are no triggers."""
+    may_be_copy: bool = False
+    """Whether its start may repeat another's row, as overlapping files do. It then needs its own end."""
 
 
-def resolve_stays(slots: Sequence[Slot], *, has_undated_death: bool) -> tuple[list[Stay], int | None]:
+def resolve_stays(
+    slots: Sequence[Slot], *, has_undated_death: bool, may_repeat_rows: bool
+) -> tuple[list[Stay], int | None]:
     """Return the stays in the sorted `slots` of one subject, and the time of its death."""
-    stays = _join_stays(_pair_boundaries(slots))
+    stays = _join_stays(_pair_boundaries(slots, may_repeat_rows=may_repeat_rows))
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
         death = _apply_death(stays, death)
     if has_undated_death and stays and stays[-1].end != death:
@@ -47,29 +51,35 @@ def resolve_stays(slots: Sequence[Slot], *, has_undated_death: bool) -> tuple[li
     return stays, death
 
 
-def _pair_boundaries(slots: Sequence[Slot]) -> list[Stay]:
+def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[Stay]:
     """Give each end to the last earlier start that has none. The result is sorted by `start`."""
     stays: list[Stay] = []
     open_stays: list[Stay] = []
 
     def close_stays(time: int, count: int) -> int:
         """Return how many of `count` ends have no start."""
+        is_first = True
         while count and open_stays:
             stay = open_stays[-1]
             if stay is not stays[-1] and time - stay.start > _MAXIMUM_ENCLOSING_DURATION:
                 break
             open_stays.pop()
-            stay.end, stay.has_end, count = time, True, count - 1
+            if is_first or not stay.may_be_copy:
+                stay.end, stay.has_end = time, True
+            count, is_first = count - 1, False
         return count
 
     for time, start_count, end_count, _ in slots:
         remaining_count = close_stays(time, end_count)
-        added = [Stay(time, time, has_end=False) for _ in range(start_count)]
+        added = [
+            Stay(time, time, has_end=False, may_be_copy=may_repeat_rows and index < start_count - 1)
+            for index in range(start_count)
+        ]
         stays += added
         open_stays += added
         if close_stays(time, remaining_count):
             stays.append(Stay(time, time, has_start=False))
-    return stays
+    return [stay for stay in stays if stay.has_end or not stay.may_be_copy]
 
 
 def _join_stays(parts: Sequence[Stay]) -> list[Stay]:

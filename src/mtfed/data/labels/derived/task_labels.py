@@ -9,6 +9,7 @@ import polars as pl
 import pyarrow as pa
 from msgspec.structs import replace
 
+from mtfed.data.labels.derived.kinds import KindedEvents
 from mtfed.data.labels.derived.parts import Part
 from mtfed.data.labels.derived.records import DEFINITION_FILE, DerivationRecord, read_derivation
 from mtfed.data.labels.derived.timeline import NEVER, Timeline, count_microseconds
@@ -73,7 +74,7 @@ class TaskLabels:
             parts = {}  # The only part has no `subject_ids` to select its labels from those of the others.
         self.record, self._kept_keys = replace(self.record, data_end=data_end, parts=parts), set(parts)
 
-    def add_events(self, key: str, events: pl.DataFrame, future_time: datetime) -> None:
+    def add_events(self, key: str, events: KindedEvents, future_time: datetime) -> None:
         timeline, part = Timeline(events, self.definition), self.record.parts[key]
         evaluation = WindowEvaluation(timeline, self.definition, count_microseconds(future_time - _EPOCH))
         data_end = count_microseconds(self.record.data_end - _EPOCH) if self.record.data_end else NEVER

@@ -7,7 +7,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.labels.derived.predicates import KIND_COLUMNS, match_kinds, select_events
+from mtfed.data.labels.derived.kinds import KindedEvents
+from mtfed.data.labels.derived.predicates import match_kinds, select_events
 from mtfed.data.labels.derived.stays import Slot, resolve_stays
 from mtfed.protocol.task_definitions.records import (
     ANY_EVENT,
@@ -31,12 +32,9 @@ def count_microseconds(duration: timedelta) -> int:
 class Timeline:
     """A subject is its index in `subject_ids`, and a time is in microseconds."""
 
-    def __init__(self, events: pl.DataFrame, definition: TaskDefinition) -> None:
-        """`events` are normalized, and sorted by subject and time."""
-        self._definition = definition
-        self._kinds = events.select(KIND_COLUMNS).unique().with_row_index("kind")
-        events = events.join(self._kinds, KIND_COLUMNS, "left", nulls_equal=True, maintain_order="left")
-        events = events.drop("modifier", "suffix")
+    def __init__(self, frame: KindedEvents, definition: TaskDefinition) -> None:
+        """The events are normalized, and sorted by subject and time."""
+        self._definition, (events, self._kinds) = definition, frame
         self.found_predicates: set[str] = set()
         """The plain predicates whose codes have occurred, with any value."""
         for name, predicate in definition.patient_demographics.items():
@@ -98,11 +96,11 @@ class Timeline:
         return np.searchsorted(self._keys, subjects * (len(self._distinct_times) + 1) + ranks)
 
     def _select_events(self, name: str, predicate: Predicate, events: pl.DataFrame) -> pl.DataFrame:
-        if (kinds := match_kinds(predicate, self._kinds)).height:
+        if matches := match_kinds(predicate, self._kinds):
             self.found_predicates.add(name)
-        events = events.filter(pl.col("kind").is_in(kinds["kind"].implode()))
-        if (words := kinds.drop_nulls("word_number")).height:
-            number = pl.col("kind").replace_strict(words["kind"], words["word_number"], default=None)
+        events = events.filter(pl.col("kind").is_in(list(matches)))
+        if words := {index: number for index, number in matches.items() if number is not None}:
+            number = pl.col("kind").replace_strict(words, default=None, return_dtype=pl.Float32)
             events = events.with_columns(pl.coalesce("numeric_value", number))
         return select_events(name, predicate, events)
 
@@ -112,12 +110,18 @@ class Timeline:
         indexes = np.flatnonzero(counts.any(axis=0))
         deaths = self._select_events(names.death, self._definition.predicates[names.death], static_events)
         has_undated_death = np.isin(self.subject_ids, deaths["subject_id"].to_numpy())
+        identified_ids = self._events.filter("has_encounter_ids")["subject_id"].unique()
+        may_repeat_rows = ~np.isin(self.subject_ids, identified_ids.to_numpy())
         rows = np.vstack([self.subjects[indexes], indexes, self.times[indexes], counts[:, indexes]])
         starts, ends, fatal_counts = np.zeros_like(counts)
         for subject, group in itertools.groupby(rows.T.tolist(), lambda row: row[0]):
             slots = {index: Slot(*cells) for _, index, *cells in group}
             slot_indexes = {slot.time: index for index, slot in slots.items()}
-            stays, death = resolve_stays(list(slots.values()), has_undated_death=has_undated_death[subject])
+            stays, death = resolve_stays(
+                list(slots.values()),
+                has_undated_death=has_undated_death[subject],
+                may_repeat_rows=may_repeat_rows[subject],
+            )
             for stay in stays:
                 start, end = slot_indexes[stay.start], slot_indexes[stay.end]
                 starts[start] |= stay.has_start

@@ -1,5 +1,6 @@
 """The events of each type of FHIR resource."""
 
+import re
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -29,6 +30,8 @@ _UNDONE_STATUSES = (
     "differential",
 )
 _GENDERS = {"female": codes.FEMALE, "male": codes.MALE}
+_PERSON_TYPE = re.compile(r"(?:^|/)(?:Patient|RelatedPerson)(?:$|[/?])")
+_OTHER_PERSON = re.compile(r"(?i)\b(?:fo?etus|baby|twin|donor|mother|father|spouse)\b")
 _INTERPRETATIONS = {
     "POS": "Positive",
     "NEG": "Negative",
@@ -149,17 +152,14 @@ def _get_unit(quantity: resources.Quantity) -> str:
 
 
 def _has_other_focus(observation: resources.Observation) -> bool:
-    """Decide whether the result is that of another person, such as a fetus or a donor."""
-    for focus in observation.focus:
-        target = find_linked_id(focus, "Patient")
-        if target and target == get_target_id(observation.subject, "Patient"):
-            return False
-        if (
-            target
-            or not focus.reference
-            or find_linked_id(focus, "RelatedPerson")
-            or focus.reference[0] == "#"
-        ):
+    """Decide whether the result is that of another person, such as a fetus, and not of a device or a site."""
+    if not observation.focus:
+        return False
+    subject = get_target_id(observation.subject, "Patient")
+    contained_types = {f"#{item.id}": item.resource_type for item in observation.contained}
+    for focus in (item for item in observation.focus if find_linked_id(item, "Patient") != subject):
+        name = contained_types.get(focus.reference) or focus.type
+        if _PERSON_TYPE.search(name or focus.reference) or (not name and _OTHER_PERSON.search(focus.display)):
             return True
     return False
 

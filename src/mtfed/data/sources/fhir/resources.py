@@ -20,6 +20,7 @@ class Concept(Element):
 
 class Reference(Element):
     reference: str = ""
+    type: str = ""
     display: str = ""
 
 
@@ -117,6 +118,7 @@ class Observation(Result):
     status: str = ""
     subject: Reference | None = None
     focus: list[Reference] = []
+    contained: list[Header] = []
     effective_date_time: str = ""
     effective_instant: str = ""
     effective_period: Period | None = None
