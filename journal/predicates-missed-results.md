@@ -14,6 +14,7 @@
 Ignoring every specimen was rejected: a creatinine in urine would enter the stage of a kidney injury. Numbering the words in the normalization was
 rejected too, because it removes the event `CULTURE//POSITIVE` that other predicates name.
 
-**Cost.** A site with two units in one patient leaves the task out until it has a mapping. Stored labels change only when their events do.
+**Cost.** A site with two units in one patient leaves the task out until it has a mapping. Stored labels are derived again once, so a site that cannot write its
+directory needs `mtfed data label`. At first they were kept, and an independent test showed that one task then mixed two readings.
 
 **Tests.** `test_derived_results.py`, `test_a_stable_platelet_count_in_two_units_is_no_sepsis` and `test_a_predicate_may_list_many_codes_in_one_regular_expression`.

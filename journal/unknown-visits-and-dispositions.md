@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A discharge home with the local code `20` was a death | Any source value was read as a code of US claims | A known concept, system or wording decides. Otherwise the import asks |
-| Concept 32218, `20 - Expired` or a death in `person` was a survivor | A short list, and a pattern for the text's start | More concepts, the vocabulary's code, and the words anywhere |
+| Concept 32218, `20 - Expired` or a death in `person` was a survivor | A short list, and a pattern for the text's start | More concepts, the vocabulary's code, and more forms of the words |
 | "Still patient" as the disposition ended an ongoing stay | It was read only as the visit's type | Both are read, as is the claim code 30 |
 | `deceasedBoolean` gave a survivor. A `death` row without a date was a static feature | The first was not read, and the second had no time | `UNDATED_DEATH` in the year 9999, which is no feature. The last stay has no label |
 | A psychiatric stay, or the class `I` of HL7 v2, was an outpatient visit | Every unlisted kind was | More are listed. An unlisted one of over 24 hours raises a question |
@@ -16,6 +16,9 @@
 **The questions.** They use `--status NAME=include`, which rules.toml already stores and an undo reverts, so no option or format is new. Asking about every
 unlisted visit concept was rejected: the vocabulary has hundreds of clinics, and each new one would stop a nightly import. Taking each long visit for a
 stay was rejected too, because home care would become a readmission. The concepts' numbers were compared with public ETLs in part, and not with Athena.
+
+An independent test of the fix found that a word of death anywhere in the text made `Leave of absence expired` fatal, even beside the concept Home. Such a text
+now yields to a known concept, and otherwise raises the question.
 
 **Cost.** An export with bare claim codes is asked once for each. A FHIR export with `partOf` is scanned once more for its Encounters. A short visit of an unlisted
 kind is an outpatient visit, and is counted, until an answer says otherwise.

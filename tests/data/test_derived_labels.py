@@ -144,3 +144,14 @@ def test_a_later_subject_ends_the_censoring_of_others_unless_subjects_are_isolat
     earlier = read_labels(directory)["readmission"]
     later = read_labels(import_patients(directory, PATIENTS[-1:]))["readmission"]
     assert set(earlier).issubset(later) == is_isolated
+
+
+def test_the_labels_of_an_earlier_reading_are_derived_again(tmp_path, templates, monkeypatch):
+    directory = write_meds_export(tmp_path / "meds", PATIENTS)
+    with monkeypatch.context() as patch:
+        patch.setattr(parts, "_READING_VERSION", 1)
+        invoke_successfully("data", "label", directory, tmp_path / "tasks/mortality.yaml")
+    expected, (path,) = read_labels(directory), (directory / "labels/mortality").glob("*.parquet")
+    write_parquet(path, pl.read_parquet(path).with_columns(~pl.col("boolean_value")))
+    invoke_successfully("data", "label", directory)
+    assert read_labels(directory) == expected

@@ -96,6 +96,18 @@ def create_visits(**cells):
             FATAL_CODES,
             STAY_CODES,
         ),
+        (
+            create_visits(discharged_to_source_value="Expected death"),
+            "discharge disposition Expected death",
+            FATAL_CODES,
+            STAY_CODES,
+        ),
+        (
+            create_disposition({"text": "Sent home, expired"}),
+            "discharge disposition Sent home, expired",
+            FATAL_CODES,
+            STAY_CODES,
+        ),
         ([create_observation(status="W", valueInteger=1)], "W", [CREATININE_CODE], []),
         (
             [create_observation(modifierExtension=[{"url": LOCAL_SYSTEM, "valueBoolean": True}])],
@@ -110,7 +122,18 @@ def create_visits(**cells):
             [],
         ),
     ],
-    ids=["concept", "death", "ongoing", "class", "fhir_death", "status", "modifier", "nested_modifier"],
+    ids=[
+        "concept",
+        "death",
+        "ongoing",
+        "class",
+        "fhir_death",
+        "text",
+        "fhir_text",
+        "status",
+        "modifier",
+        "nested_modifier",
+    ],
 )
 @pytest.mark.parametrize("is_included", [False, True])
 def test_an_unknown_value_raises_one_question(
@@ -131,6 +154,10 @@ def test_an_unknown_value_raises_one_question(
         (create_visits(discharged_to_source_value="IN_HOSPITAL_DEATH"), FATAL_CODES),
         (create_visits(discharged_to_source_value="Verstorben"), FATAL_CODES),
         (create_visits(discharged_to_source_value="Not deceased"), STAY_CODES),
+        (
+            create_visits(discharged_to_concept_id=8536, discharged_to_source_value="Leave expired"),
+            STAY_CODES,
+        ),
         (create_visits(discharged_to_source_value="Still a patient"), STAY_CODES[:1]),
         (
             create_visits(discharged_to_concept_id=7)

@@ -28,6 +28,8 @@ from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
 from mtfed.protocol.base import Digest, encode, hash_bytes
 
+_READING_VERSION = 2
+"""Increase it when the same definition, events and rules give other labels."""
 _KEY_LENGTH = 16
 _PARTS_PER_FILE = 32
 """A site opens every label file at each load."""
@@ -45,9 +47,8 @@ def compute_reading_key(directory: Path, site_rules: StatedRules | None) -> Dige
     proposals = [replace(item, label_codes={}) for item in rules.proposed if not item.batch]
     zones = sorted({name for item in rules.proposed for name in item.time_zones})
     paths = (directory / name for name in (layout.MAPPING_FILE, layout.METADATA_FILE))
-    return hash_bytes(
-        encode([rules.stated, proposals, zones, [path.read_bytes() for path in paths if path.exists()]])
-    )
+    contents = [path.read_bytes() for path in paths if path.exists()]
+    return hash_bytes(encode([_READING_VERSION, rules.stated, proposals, zones, contents]))
 
 
 class Part(NamedTuple):

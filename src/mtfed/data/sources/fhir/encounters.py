@@ -7,7 +7,7 @@ from mtfed.data.sources.fhir import resources
 from mtfed.data.sources.fhir.codings import list_codings, list_plain_codes
 from mtfed.data.sources.fhir.events import get_status
 from mtfed.data.sources.standard import codes
-from mtfed.data.sources.standard.dispositions import CLAIM_CODES, parse_disposition
+from mtfed.data.sources.standard.dispositions import CLAIM_CODES, is_ambiguous_disposition, parse_disposition
 
 _CLASSES_ELSEWHERE = ("HH", "VR", "FLD", "HOME", "VIRTUAL")
 """Such care is no stay in hospital, at any length."""
@@ -42,7 +42,7 @@ class EncounterFacts(NamedTuple):
     is_part: bool
     disposition: str | None
     unknown_kind: str | None
-    claim_code: str | None
+    ambiguous_disposition: str | None
 
 
 def describe_encounter(encounter: resources.Encounter, subject: str, parent: Parent | None) -> EncounterFacts:
@@ -59,7 +59,7 @@ def describe_encounter(encounter: resources.Encounter, subject: str, parent: Par
     lacks_class = not kind and (
         coding.code.upper() in ("", "UNK") or not list_codings(resources.Concept([coding]))
     )
-    disposition, claim_code = _read_disposition(stay.discharge_disposition or resources.Concept())
+    disposition, ambiguous_disposition = _read_disposition(stay.discharge_disposition or resources.Concept())
     return EncounterFacts(
         status=get_status(encounter.status),
         kind=kind or codes.OUTPATIENT,
@@ -70,7 +70,7 @@ def describe_encounter(encounter: resources.Encounter, subject: str, parent: Par
         is_part=is_part,
         disposition=disposition,
         unknown_kind=None if kind or lacks_class else f"class {coding.system}|{coding.code}",
-        claim_code=claim_code,
+        ambiguous_disposition=ambiguous_disposition,
     )
 
 
@@ -87,10 +87,12 @@ def _find_class_kind(coding: resources.Coding) -> str | None:
 
 
 def _read_disposition(concept: resources.Concept) -> tuple[str | None, str | None]:
-    """Return `disposition` and `claim_code`."""
+    """Return `disposition` and `ambiguous_disposition`."""
     texts = [*(text for item in concept.coding for text in (item.code, item.display)), concept.text]
     numbered = [item for item in concept.coding if item.code in CLAIM_CODES]
     claims = (CLAIM_CODES[item.code] for item in numbered if _CLAIM_SYSTEM.search(item.system))
-    if (disposition := next(claims, None) or parse_disposition(texts)) or any(map(_SURVIVAL.search, texts)):
+    if disposition := next(claims, None) or parse_disposition(texts):
         return disposition, None
-    return None, next((text for text in texts if text in CLAIM_CODES), None)
+    if any(_SURVIVAL.search(text) and not is_ambiguous_disposition(text) for text in texts):
+        return None, None
+    return None, next(filter(is_ambiguous_disposition, texts), None)

@@ -12,6 +12,7 @@ from mtfed.data.sources.standard.dispositions import (
     DIED,
     FATAL_SNOMED_CODES,
     ONGOING,
+    is_ambiguous_disposition,
     parse_disposition,
 )
 from mtfed.data.sources.standard.report import ReadReport
@@ -84,7 +85,7 @@ def list_encounters(
 def _select_disposition(
     path: Path, cells: pl.DataFrame, prefix: str, vocabulary: Vocabulary
 ) -> list[pl.Expr]:
-    """Return `disposition` and `claim_code`. A known concept decides what a numeric source value means."""
+    """Return `disposition` and `ambiguous_disposition`. A known concept decides an ambiguous text."""
     concept, text = (pl.coalesce(_DISPOSITION_COLUMNS[name]) for name in ("concept", "text"))
     concept_ids, texts = cells.select(
         concept.cast(pl.Int64, strict=False).cast(pl.String), text
@@ -104,5 +105,5 @@ def _select_disposition(
         ),
     )
     is_known = disposition.is_not_null() | code.is_not_null() | concept_id.is_in(list(_VISIT_KINDS))
-    is_ambiguous = text.is_in(list(CLAIM_CODES)) & ~is_known.fill_null(False)
-    return [disposition.alias("disposition"), pl.when(is_ambiguous).then(text).alias("claim_code")]
+    is_ambiguous = text.is_in(list(filter(is_ambiguous_disposition, stated))) & ~is_known.fill_null(False)
+    return [disposition.alias("disposition"), pl.when(is_ambiguous).then(text).alias("ambiguous_disposition")]

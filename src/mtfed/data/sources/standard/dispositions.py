@@ -12,7 +12,10 @@ _DEATH_WORD = (
     r"(?:died|expired|deceased|dead|death|verstorben|gestorben|tod|d[ée]c[èe]s|d[ée]c[ée]d[ée]e?"
     r"|fallecid[oa]|exitus|[óo]bito|decedut[oa]|overleden)"
 )
-_DEATH = re.compile(rf"^exp$|\b{_DEATH_WORD}\b|死亡")
+_DEATH = re.compile(
+    rf"^exp$|^(?:(?:\d+|patient|pt|in|inpatient|hospital|hospice) )*{_DEATH_WORD}\b|^(?:\d+ ?)?(?:院内)?死亡$"
+)
+_DEATH_MENTION = re.compile(rf"\b{_DEATH_WORD}\b|死亡")
 _SURVIVAL = re.compile(rf"\b(?:not|non|no|nicht) {_DEATH_WORD}\b|[非未]死亡|\balive\b")
 _ONGOING = re.compile(
     r"^(?:30 )?(?:still (?:an? )?(?:in ?)?patient|still in hospital|not (?:yet )?discharged)\b"
@@ -21,9 +24,19 @@ _ONGOING = re.compile(
 
 def parse_disposition(texts: Iterable[str]) -> str | None:
     """Return what the words and the SNOMED CT codes among `texts` state. None is a discharge alive."""
-    for words in (re.sub(r"[\W_]+", " ", text.lower()).strip() for text in texts):
-        if words in FATAL_SNOMED_CODES or (_DEATH.search(words) and not _SURVIVAL.search(words)):
+    for words in map(_split_words, texts):
+        if words in FATAL_SNOMED_CODES or _DEATH.search(words):
             return DIED
         if _ONGOING.match(words):
             return ONGOING
     return None
+
+
+def is_ambiguous_disposition(text: str) -> bool:
+    """Decide it for a `text` that `parse_disposition` does not read, such as `Leave of absence expired`."""
+    words = _split_words(text)
+    return text in CLAIM_CODES or bool(_DEATH_MENTION.search(words) and not _SURVIVAL.search(words))
+
+
+def _split_words(text: str) -> str:
+    return re.sub(r"[\W_]+", " ", text.lower()).strip()

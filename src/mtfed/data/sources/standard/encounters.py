@@ -26,12 +26,12 @@ ENCOUNTER_SCHEMA = pl.Schema(
             ("subject_id", ENCOUNTER_ID, "result_id", "status", "kind", "start", "end"), pl.String
         ),
         **dict.fromkeys(("may_be_inpatient", "is_part"), pl.Boolean),
-        **dict.fromkeys(("disposition", "unknown_kind", "claim_code"), pl.String),
+        **dict.fromkeys(("disposition", "unknown_kind", "ambiguous_disposition"), pl.String),
     }
 )
 """`start` and `end` are text. `may_be_inpatient` states that the encounter has a source of admission or an
 unknown class, and `is_part` that it belongs to another one. `unknown_kind` names a class that the reader
-lacks, and `claim_code` is a local disposition that is also one of `CLAIM_CODES`."""
+lacks, and `ambiguous_disposition` is a local code or text that may state a death."""
 _LONGEST_VISIT = timedelta(hours=24)
 
 
@@ -92,14 +92,16 @@ def list_encounter_events(
 
 
 def _apply_answers(encounters: pl.DataFrame, report: ReadReport) -> pl.DataFrame:
-    """Decide each `unknown_kind` and `claim_code` that has an answer. An ongoing stay loses its `end`."""
-    claim_code = pl.col("claim_code")
-    encounters = encounters.with_columns(question="discharge disposition " + claim_code)
+    """Decide each kind and disposition that has an answer. An ongoing stay loses its `end`."""
+    ambiguous_disposition = pl.col("ambiguous_disposition")
+    encounters = encounters.with_columns(question="discharge disposition " + ambiguous_disposition)
     may_be_stay = (pl.col("kind") == HOSPITAL) | pl.col("may_be_inpatient") | (pl.col("kind") == EMERGENCY)
-    condition = "it is the code of US claims, in which 20 and 40 to 42 are deaths, and 30 is an ongoing stay"
+    condition = "it is a death or, for 30, an ongoing stay, as in US claims"
     is_inpatient = report.select_answer(pl.col("unknown_kind"))
     report.add_questions(encounters.filter(may_be_stay | is_inpatient), "question", condition)
-    stated = pl.when(report.select_answer(pl.col("question"))).then(claim_code.replace(CLAIM_CODES))
+    stated = pl.when(report.select_answer(pl.col("question"))).then(
+        ambiguous_disposition.replace_strict(CLAIM_CODES, default=DIED)
+    )
     disposition = pl.coalesce("disposition", stated)
     stay_kind = pl.when("is_part").then(pl.lit(WARD)).otherwise(pl.lit(HOSPITAL))
     return encounters.with_columns(
