@@ -87,6 +87,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [where-the-time-goes](where-the-time-goes.md) | The phases, the tail and the limit of a round with 240 real sites |
 | | [fast-round](fast-round.md) | Halving the round at continuous pace |
 | | [round-bytes](round-bytes.md) | The step and the update at 1 Mbps, part by part |
+| | [slow-link-critical-path](slow-link-critical-path.md) | Overlapping and shortening the transfers of a round at 1 Mbps |
 | | [speed-of-0.5.0](speed-of-0.5.0.md) | The manual's speed figures beside 0.4.3's, and the misses |
 | | [flower-and-flare](flower-and-flare.md) | The method and all runs of the comparison |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |
