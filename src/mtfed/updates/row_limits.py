@@ -21,7 +21,7 @@ _MINIMUM_BATCH_FACTOR = 2
 """No limit is below this multiple of `batch_size`."""
 _FULL_SAMPLE_SITE_COUNT = 16
 """A task's sites together draw at least as many subjects as this many sites with full samples."""
-_FULL_SAMPLE_SHARE = 0.125
+_FULL_SAMPLE_SHARE = 0.25
 """A site with this share of a task's subjects draws a full sample, because its noise dominates the sum's."""
 _MINIMUM_SAMPLE_FRACTION = 0.25
 _SLOW_SITE_FACTOR = 2
