@@ -9,6 +9,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [encoder](encoder.md) | The built-in encoders |
 | | [wide-encoder](wide-encoder.md) | A site's round with "40m", against its roofline |
 | | [integer-kernel](integer-kernel.md) | That round in 8 bits, its memory and its row budget |
+| | [stored-activations](stored-activations.md) | A backward pass that does not recompute |
+| | [planned-row-limits](planned-row-limits.md) | Rows that follow from the plan, and not from a site's speed |
 | | [hashed-warm-up](hashed-warm-up.md) | Shorter first steps of the hashed matrices, which were not adopted |
 | | [local-optimizer](local-optimizer.md) | The optimizer at a site |
 | | [server-optimizer](server-optimizer.md) | The server optimizer, against tuned FedAvg |
@@ -553,6 +555,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)
 - [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)
 - [`positive` was the quantity 1](words-read-as-quantities.md)
+- [A slow site missed every finishing round](slow-site-missed-the-finishing.md)
 - [A working site was left out of every round](working-site-starved.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
