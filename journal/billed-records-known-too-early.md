@@ -11,7 +11,7 @@ predicted risk from .06 to .69.
 | A Procedure has an ICD and a SNOMED coding | Each coding was judged alone | One billed coding makes all billed |
 | Only `Encounter.diagnosis` links a Condition | It was not read | The start of the encounter stores the links, so the two may come in any exports |
 | A report names a panel, whose `hasMember` has the organism | Only `result` was followed | Members get the panel's time, through any depth |
-| The report is in a later export than its result | Reports applied only to their own export | The export repeats the stored result with the report's time |
+| The report is in a later export than its result | Reports applied only to their own export | The report dates the stored result |
 | An OMOP culture has its result at the specimen's time | OMOP has no time of reporting | The result is known 5 days later |
 
 **Nesting follows the times, not `partOf`.** That also covers OMOP's nested visits and the wards that 0.5.0 stored without a parent. The same
@@ -20,6 +20,9 @@ a stay that is never closed would otherwise withhold the diagnoses of all later 
 
 **Cultures.** Moving them to the discharge was rejected, because the sepsis template needs the specimen's time. Labels ignore `known_time`, so
 they are unchanged. Cultures are 26 LOINC codes, and local codes with "culture" in their name.
+
+**Wrong guesses,** which an independent test found. A late report first copied the stored result into its own export, and that copy then
+overruled a missed export's correction. The journal now keeps the report. A urinalysis "with reflex to culture" counted as a culture.
 
 **Cost.** Such records are features later than before, also a culture that was reported on its second day. Events have the column
 `linked_ids`, in the unreleased batch format 2.

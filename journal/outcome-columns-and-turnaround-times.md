@@ -10,6 +10,8 @@
 **Fix.** The names of deaths, outcomes, readmissions and lengths of stay raise it too, and so does a column that is named as a delay, unless the
 table has a result time. Asking about every column of such a table was rejected: hourly charts have dozens, and none is an outcome.
 
+**Wrong guess.** `TAT` counted as a delay in a wide table too, where it is a coagulation test. An independent test found that.
+
 **Cost.** Such a job stops once. An outcome under another name is still refused only if it is static and gives nearly all labels.
 
 **Tests.** Those of wide tables and turnaround times in `tests/data/test_standard_leaks.py`.

@@ -9,6 +9,10 @@ direction, including one of two excluding statuses revived the row.
 
 **Fix.** All are stored, joined by `//` as another tool's are, and a rule applies to each part.
 
+**Wrong guesses,** which an independent test found. Any column could make a result preliminary, so an order in progress let a second result
+replace a final one. Now only the first column can, and not beside `final`. And a row with a changed second status no longer showed that an
+export overlaps, so the first one after an upgrade stopped with a question. The overlap now compares only the first.
+
 **Cost.** A stored row with two statuses is replaced once when an export repeats it. Until then it has only one.
 
-**Tests.** Two in `tests/data/test_stored_changes.py`, and `test_a_stated_status_excludes_rows_that_have_two_status_columns`.
+**Tests.** Four in `tests/data/test_stored_changes.py`, and `test_a_stated_status_excludes_rows_that_have_two_status_columns`.

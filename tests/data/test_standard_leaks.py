@@ -26,7 +26,7 @@ from tests.data.standard_records import (
     format_instant,
     run_command,
 )
-from tests.support.exports import create_concept
+from tests.support.exports import create_concept, write_fhir_export
 from tests.support.open_bugs import mark_open_bug
 
 
@@ -110,7 +110,7 @@ def test_a_turnaround_time_beside_the_result_time_needs_no_answer(target):
 
 
 def test_a_measurement_with_a_name_like_an_outcome_needs_no_answer(target):
-    target.import_text(f"subject_id,time,dead_space,blood_loss\n1,{COLLECTION},150,20\n", "--wide")
+    target.import_text(f"subject_id,time,dead_space,blood_loss,TAT\n1,{COLLECTION},150,20,4\n", "--wide")
     assert target.list_known_times("dead_space") == [COLLECTION]
 
 
@@ -208,3 +208,21 @@ def test_a_report_of_a_later_export_delays_its_stored_result_until_it_is_undone(
     for _ in range(2):
         run_command("data", "undo", target.directory)
     assert target.list_known_times(CREATININE_CODE) == [COLLECTION]
+
+
+def test_a_later_report_undoes_no_correction_of_a_missed_export(target, tmp_path):
+    target.import_fhir(create_observation(valueQuantity={"value": 9}), create_encounter())
+    target.import_fhir(create_report(["Observation/result"], DISCHARGE))
+    export = write_fhir_export(tmp_path / "missed", [create_observation(valueQuantity={"value": 4})])
+    options = "--format", "fhir", "--append", "--export-order", "older"
+    run_command("data", "import", export, *options, "--output-directory", target.directory)
+    assert [row["numeric_value"] for row in target.read_stored_rows(CREATININE_CODE)] == [4]
+    assert target.list_known_times(CREATININE_CODE) == [DISCHARGE]
+
+
+@pytest.mark.parametrize(("name", "day_count"), [("Urine culture", 5), ("UA with reflex to culture: WBC", 0)])
+def test_only_a_local_culture_itself_is_delayed(target, name, day_count):
+    target.import_omop(
+        measurement=[create_measurement(measurement_concept_id=0, measurement_source_value=name)]
+    )
+    assert target.list_known_times(f"MEASUREMENT//{name}") == [COLLECTION + day_count * DAY]

@@ -85,6 +85,23 @@ def test_a_row_stays_excluded_while_any_of_its_statuses_excludes_it(tmp_path):
     assert read_events(tmp_path / "meds")["code"].to_list() == ["K", "HR"]
 
 
+@pytest.mark.parametrize("statuses", ["final,in progress", "in progress,final"])
+def test_an_order_in_progress_does_not_make_a_final_result_replaceable(tmp_path, statuses):
+    header = "subject_id,time,code,numeric_value,status,second_status"
+    for cells in (f"5,{statuses}", "12,final,completed"):
+        import_lines(tmp_path, [header, f"1,2024-03-02 10:15,GLU,{cells}"], "--changed-results", "add")
+    assert sorted(read_events(tmp_path / "meds")["numeric_value"]) == [5, 12]
+
+
+@pytest.mark.parametrize("stored_status", ["", "in progress"])
+def test_a_changed_second_status_does_not_hide_an_overlap(tmp_path, stored_status):
+    header = "subject_id,time,code,numeric_value,status,order_status"
+    for status, values in ((stored_status, (5, 60)), ("completed", (5, 6, 7))):
+        rows = (f"1,2024-03-02 1{hour}:15,GLU,{value},final,{status}" for hour, value in enumerate(values))
+        import_lines(tmp_path, [header, *rows])
+    assert sorted(read_events(tmp_path / "meds")["numeric_value"]) == [5, 6, 7]
+
+
 @mark_known_issue("imported times in UTC have no zone in their type, which TimeZoneCheck compares")
 def test_an_index_with_a_zone_fits_times_that_were_imported_with_offsets(tmp_path):
     import_lines(tmp_path, ["subject_id,time,code,numeric_value", "1,2024-03-02T07:15:00+08:00,HR,70"])

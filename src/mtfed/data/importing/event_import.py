@@ -20,7 +20,7 @@ from mtfed.data.importing.moved_resources import MovedResources
 from mtfed.data.importing.result_ids import resolve_reentered_rows
 from mtfed.data.meds.directory import EVENTS_DIRECTORY
 from mtfed.data.rules.proposals import Survey
-from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, REPORT_CODE
 from mtfed.data.store.batches import BatchRecord
 from mtfed.data.store.deleted_ids import DeletedIds
 from mtfed.data.store.facts import INSTANT, NO_TIME, SOURCE_FACTS, add_missing_columns, is_birth
@@ -106,7 +106,7 @@ class EventImporter:
         if self._batch.source_format == "table":
             return self._resolve_reentered_rows(rows)
         is_omop = self._batch.source_format == "omop"
-        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(stored, rows)
+        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(rows)
         rows = encounters.prepare_rows(rows).remove(pl.col("result_id").is_in(self._deleted_ids))
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
         return row_identifiers.assess_identifiers(stored, rows)
@@ -139,6 +139,8 @@ class EventImporter:
         self, stored: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory, survey: Survey | None = None
     ) -> tuple[pl.Series, pl.DataFrame]:
         """Return the indexes of the replaced `stored` rows, and the rows to add."""
+        if history.batch.source_format == "fhir":
+            rows = result_times.repeat_reported_results(stored, rows)
         kept, rows = visit_keys.add_suffixes(stored.with_row_index("stored_index"), rows, history)
         removed = kept.clear()
         if history.batch.source_format != "table":
@@ -238,7 +240,9 @@ class EventImporter:
             (KNOWN_REMARK, rows.remove(_SOURCE_INDEX.is_in(own_indexes))),
         ):
             skipped = encounters.restore_exported_rows(table).join(exported, facts, "anti", nulls_equal=True)
-            self._history.record_remark(remark, skipped.remove(code=EMPTY_RECORD_CODE))
+            self._history.record_remark(
+                remark, skipped.remove(pl.col("code").is_in([EMPTY_RECORD_CODE, REPORT_CODE]))
+            )
         return subtract_rows(stored, state)["index"], _adopt_rows(
             subtract_rows(state, stored), self._batch.number
         )

@@ -16,7 +16,7 @@ from mtfed.data.importing.versions import insert_late_versions, keep_replaced_ve
 from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
 from mtfed.data.store.facts import IS_TABLE_COMPLETE, subtract_offset
-from mtfed.data.store.statuses import RETRACTED_STATUS
+from mtfed.data.store.statuses import RETRACTED_STATUS, select_first_status
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
@@ -55,7 +55,9 @@ class EventMerger:
         links = self._link_groups(old, new)
         pairs = _pair_equal_results(old, new, links)
         old = old.with_columns(
-            is_repeated=_is_paired(pairs.filter("is_repeat"), "index"), is_equal=_is_paired(pairs, "index")
+            is_repeated=_is_paired(pairs.filter("is_repeat"), "index"),
+            is_overlap=_is_paired(pairs.filter("is_overlap"), "index"),
+            is_equal=_is_paired(pairs, "index"),
         )
         new = new.with_columns(
             is_repeated=_is_paired(pairs.filter("is_repeat"), "index_new"),
@@ -238,7 +240,8 @@ def _is_paired(pairs: pl.DataFrame, column: str) -> pl.Expr:
 def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
     """Return lists of `index` and `index_new` that have one result, and how their details compare.
 
-    The new row `is_repeat` if it adds none, and `is_consistent` if it changes none.
+    The new row `is_repeat` if it adds none, and `is_consistent` if it changes none. It `is_overlap` if it
+    adds at most the cells of further status columns, which release 0.5.0 did not store.
     """
     # On one date, a dose that was given and one that was not are two events.
     outcome = pl.when("is_dated", ~pl.col("has_value"), "is_excluded").then(pl.lit("\0excluded"))
@@ -264,11 +267,15 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
         & pl.col("status").eq_missing(RETRACTED_STATUS)
         & pl.col("status_new").is_null()
     )
+    has_same_status = is_implied.pop(_DETAILS.index("status"))
+    has_same_first_status = select_first_status(pl.col("status")) == select_first_status(pl.col("status_new"))
+    is_unchanged = pl.all_horizontal("have_one_time", has_same_spelling, ~is_restored, *is_implied)
     return pairs.select(
         "index",
         "index_new",
         "level",
-        is_repeat=pl.all_horizontal("have_one_time", has_same_spelling, ~is_restored, *is_implied),
+        is_repeat=is_unchanged & has_same_status,
+        is_overlap=is_unchanged & (has_same_status | has_same_first_status),
         is_consistent=pl.all_horizontal(
             "have_one_time",
             has_same_spelling,

@@ -20,13 +20,18 @@ _CULTURE_CODES = [
     )
 ]
 _LOCAL_CULTURE_CODE = r"(?i)^MEASUREMENT//.*(?:culture|培养)"
+_SCREENING_CODE = r"(?i)\b(?:reflex|rflx|if indicated|urinalysis|ua)\b"
+"""Such a test only leads to a culture."""
 _ORIGIN_COLUMNS = ("batch", "source_index", "source_line")
 _KEY = ["subject_id", "result_id"]
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 
 
-def apply_report_times(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
-    """A FHIR result is known when its report is issued, or else its panel. The reports are removed."""
+def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
+    """A FHIR result is known when its report is issued, or else its panel.
+
+    A row with `REPORT_CODE` remains for each such result that the export lacks.
+    """
     panels = rows.drop_nulls(LINKED_IDS).filter(pl.col("result_id").str.starts_with("Observation/"))
     reports = rows.filter(code=REPORT_CODE)
     if not (reports.height or panels.height):
@@ -45,27 +50,35 @@ def apply_report_times(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame
         added = added.join(times, _KEY, "anti").sort(KNOWN_END_TIME).unique(_KEY, keep="last")
         times = pl.concat([times, added], how="diagonal")
     rows = rows.remove(code=REPORT_CODE)
-    rows = pl.concat([rows, _repeat_results(stored, times.join(rows, _KEY, "anti"))], how="diagonal_relaxed")
+    others = times.join(rows, _KEY, "anti").with_columns(
+        code=pl.lit(REPORT_CODE), has_end_time=False, has_retraction_column=False
+    )
     rows = rows.join(times, _KEY, "left", maintain_order="left")
     has_time = pl.col("known_time").is_not_null()
-    return rows.with_columns(
+    rows = rows.with_columns(
         pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _KNOWN_COLUMNS
     ).drop("^.*_right$")
+    return pl.concat([rows, others], how="diagonal_relaxed")
 
 
-def _repeat_results(stored: pl.DataFrame, times: pl.DataFrame) -> pl.DataFrame:
-    """Return the `stored` results that only now get one of the `times`, as rows of the export."""
-    results = stored.drop(*_ORIGIN_COLUMNS, VERSIONS_COLUMN, strict=False).join(
-        times.drop(_KNOWN_COLUMNS), _KEY, maintain_order="left"
+def repeat_reported_results(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
+    """Replace the reports among `rows` by their `stored` results that have no `known_time` yet."""
+    if not (reports := rows.filter(code=REPORT_CODE)).height:
+        return rows
+    undated = stored.join(reports, _KEY, "semi").filter(pl.col("known_time").count().over(_KEY) == 0)
+    names = (*_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
+    results = (
+        undated.drop(*names, VERSIONS_COLUMN, strict=False)
+        .join(reports.select(*_KEY, *names), _KEY, maintain_order="left")
+        .with_columns(pl.col("has_end_time", "has_retraction_column").fill_null(False))
     )
-    return results.filter(pl.col("known_time").count().over(_KEY) == 0).with_columns(
-        pl.col("has_end_time", "has_retraction_column").fill_null(False)
-    )
+    return pl.concat([rows.remove(code=REPORT_CODE), results], how="diagonal_relaxed")
 
 
 def delay_cultures(rows: pl.DataFrame) -> pl.DataFrame:
     """OMOP has only the time of the specimen. A row without a result shows that one was taken."""
     codes = rows["code"].unique()
+    codes = codes.filter(~codes.str.contains(_SCREENING_CODE))
     codes = codes.filter(codes.is_in(_CULTURE_CODES) | codes.str.contains(_LOCAL_CULTURE_CODE))
     has_result = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
     is_culture = pl.col("code").is_in(codes.implode()) & has_result & pl.col("local_time").is_not_null()

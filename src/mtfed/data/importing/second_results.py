@@ -67,15 +67,13 @@ def _remove_overlapped_results(results: pl.DataFrame, old: pl.DataFrame, links: 
     Only earlier results of the same code count. An export of only changes may repeat an open visit.
     """
     series_key, instant = ["subject_id", "code"], pl.col("instant")
-    key, repeated = [*series_key, "batch"], old.filter("is_repeated")
+    key, repeated = [*series_key, "batch"], old.filter("is_overlap")
     first_times = repeated.group_by(key).agg(first_time=instant.min())
     results = results.join(first_times, key, "left", nulls_equal=True).remove(pl.col("first_time") < instant)
     results = results.join(repeated, "group", "anti").join(links, "group", "semi")
     # A result that the export changes is neither repeated nor omitted.
-    others = pl.concat([repeated, old.remove("is_repeated").join(links, "group", "anti")])
-    others = (
-        others.drop_nulls("instant").group_by(*series_key, "instant").agg(is_overlap=pl.all("is_repeated"))
-    )
+    others = pl.concat([repeated, old.remove("is_overlap").join(links, "group", "anti")])
+    others = others.drop_nulls("instant").group_by(*series_key, "instant").agg(pl.all("is_overlap"))
     timed = results.drop_nulls("instant").select(*series_key, "instant", "index").sort("instant")
     overlaps = timed.join_asof(others.sort("instant"), on="instant", by=series_key, check_sortedness=False)
     return results.join(overlaps.filter("is_overlap"), "index", "anti")

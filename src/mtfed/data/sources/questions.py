@@ -45,8 +45,11 @@ _DISCHARGE_NAME = re.compile(
 )
 _DELAY_NAME = re.compile(
     r"turnaround|timetoresult|timetoreport|(?:result|report|lab)(?:ing)?(?:delay|lag|latency)|周转时间"
-    r"|^(?:lab|result)?(?:tat|delay|lag|latency)(?:in)?(?:h|hrs?|hours?|mins?|minutes?|secs?|seconds?|days?)?$"
 )
+_SHORT_DELAY_NAME = re.compile(
+    r"^(?:lab|result)?(?:tat|delay|lag|latency)(?:in)?(?:h|hrs?|hours?|mins?|minutes?|secs?|seconds?|days?)?$"
+)
+"""In a wide table, such a name may be that of a measurement, as TAT is."""
 _RESULT_NAME = re.compile(
     r"value|result|finding|interpretation|answer|^[nt]val|categorical|^org(?:anism)?name|结果"
 )
@@ -178,7 +181,9 @@ class ColumnQuestions:
         return frame.with_columns(dated.alias(str(index)))
 
     def _check_delay(self, frame: pl.DataFrame, index: int) -> None:
-        if _DELAY_NAME.search(self._get_key(index)) and not self._layout.known_times:
+        key = self._get_key(index)
+        is_delay = _DELAY_NAME.search(key) or (_SHORT_DELAY_NAME.search(key) and not self._layout.is_wide)
+        if is_delay and not self._layout.known_times:
             condition = (
                 "the row is not known before then. Export such a duration as the time at which it ends"
             )

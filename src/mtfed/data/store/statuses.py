@@ -33,12 +33,16 @@ _INCLUDED_PATTERN = (
 
 
 def is_correction_status(status: pl.Expr) -> pl.Expr:
-    return _has_part(status, r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
+    return _states_version(status, r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
 
 
 def is_preliminary_status(status: pl.Expr) -> pl.Expr:
     pattern = r"\b(?:preliminary|prelim|partial|pending|provisional|in progress|in process)\b|^p$"
-    return _has_part(status, pattern)
+    return _states_version(status, pattern)
+
+
+def select_first_status(status: pl.Expr) -> pl.Expr:
+    return status.cast(pl.String).str.split(STATUS_SEPARATOR).list.first()
 
 
 def normalize_status(status: pl.Expr) -> pl.Expr:
@@ -65,9 +69,12 @@ def _filter_distinct(statuses: pl.Series, condition: pl.Expr) -> pl.Series:
     return statuses.cast(pl.String).drop_nulls().unique().to_frame("status").filter(condition).to_series()
 
 
-def _has_part(status: pl.Expr, pattern: str) -> pl.Expr:
-    parts = status.cast(pl.String).str.split(STATUS_SEPARATOR)
-    return parts.list.eval(_split_words(pl.element()).str.contains(pattern)).list.any().fill_null(False)
+def _states_version(status: pl.Expr, pattern: str) -> pl.Expr:
+    """Only the first column counts, and not beside a final result: another may be that of the order."""
+    has_final_part = normalize_status(status).str.contains(rf"{STATUS_SEPARATOR}\W*(?:final|f\b)")
+    return (_split_words(select_first_status(status)).str.contains(pattern) & ~has_final_part).fill_null(
+        False
+    )
 
 
 def _is_listed(status: pl.Expr, names: Sequence[str]) -> pl.Expr:
