@@ -238,3 +238,13 @@ So the key holders' envelopes, which share the replicas' links with the uploads,
 
 The question for separate machines: the fixes changed when a round is sealed, which sites it awaits, and what the heads' sums contain. Did they lengthen the round of 240 real "40m" sites, and which phase is now furthest from its limit?
 One machine has cores for 24 such sites, whose round has no tail. The smallest cluster has a core for each site and three replicas, and 13 rounds answer it.
+
+## After the work on speed
+
+The questions for separate machines:
+
+1. What are the time to target and the round of 240 real "40m" sites on six new cohorts, and on three of them those of 0.5.0, on the same machines in alternation? Does every later version of the cycle stay at target? This needs a core for each site.
+2. What is the round with 10 million stays, and when is it at target? The sites need 500 GB of memory.
+3. What is the sync time of 2,000 and 5,000 emulated sites without the load generator on the replicas' cores, in alternation with 0.5.0? This needs 13 machines.
+
+Four more machines score the versions meanwhile, which takes 30 CPU-seconds for each.
