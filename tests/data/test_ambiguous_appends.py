@@ -200,3 +200,18 @@ def test_an_export_of_changes_adds_an_equal_result_with_another_identifier(appen
     for number in (1, 2):
         append_export({"measurement": f"{number},1,3016723,2024-05-01,4\n"}, changed_results="add")
     assert len(list_events(directory)) == 2
+
+
+@mark_open_bug("it equals a new row of an export that is numbered from 1")
+def test_an_export_of_changes_corrects_both_the_date_and_the_code_of_a_row(append_export, directory):
+    for line in ("1,1,201826,2024-04-20,32817,\n", "1,1,320128,2024-05-01,32817,\n"):
+        append_export({"condition_occurrence": line}, changed_results="replace")
+    assert len(list_events(directory)) == 1
+
+
+@mark_open_bug("a start with a time of day identifies a visit")
+def test_a_second_stay_with_the_same_default_start_time_removes_no_discharge(append_export, directory):
+    append_export({"visit_occurrence": "8,1,9201,2024-05-01 12:00,2024-05-09 12:00,4216643\n"})
+    with contextlib.suppress(DataError):
+        append_export({"visit_occurrence": "7,1,9201,2024-05-01 12:00,2024-05-01 12:00,0\n"})
+    assert list_events(directory, "HOSPITAL_DISCHARGE//DIED")

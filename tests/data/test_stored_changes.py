@@ -115,3 +115,15 @@ def test_an_index_with_a_zone_fits_times_that_were_imported_with_offsets(tmp_pat
             tmp_path / "meds", features=features, index_path=path
         ).prediction_times.tolist()
     assert times == [datetime(2024, 3, 2, 1, 30)]
+
+
+@mark_known_issue("an excluded row withdraws an equal row of its own import, but no repeated stored one")
+def test_an_append_and_one_import_agree_on_equal_doses_beside_one_that_was_not_given(tmp_path):
+    lines = ["subject_id,time,code,numeric_value,status", *["1,2024-03-01,DOSE,5,given"] * 2]
+    directories = [tmp_path / name for name in ("appended", "single")]
+    for directory in directories:
+        directory.mkdir()
+    import_lines(directories[0], lines)
+    for directory in directories:
+        import_lines(directory, [*lines, "1,2024-03-01,DOSE,5,Not Given"], "--dated-results", "replace")
+    assert len({read_events(directory / "meds").height for directory in directories}) == 1
