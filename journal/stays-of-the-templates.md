@@ -37,6 +37,7 @@ transfer. All six templates take 7.2 s of CPU instead of 5.0 s for 10,000 stays,
 difference in small Polars queries for each predicate.
 
 **An independent test of the fix** found that overlapping daily files repeat an admission's row, which removed the stay's labels: it equals an ICU visit at the
-start of an ongoing stay. Only OMOP and FHIR store each encounter once, so elsewhere a second start at one time now counts only if it has its own end.
+start of an ongoing stay. Only OMOP and FHIR store each encounter once, so elsewhere a second start at one time now counts only if it has its own end. It also found
+that the discharge of a same-day stay closed an admission of years before, because the ends of a time were paired before its starts. They now follow them.
 
 **Tests.** `test_stays.py`, and those of stays in `test_standard_labels.py`.

@@ -18,7 +18,8 @@ unlisted visit concept was rejected: the vocabulary has hundreds of clinics, and
 stay was rejected too, because home care would become a readmission. The concepts' numbers were compared with public ETLs in part, and not with Athena.
 
 An independent test of the fix found that a word of death anywhere in the text made `Leave of absence expired` fatal, even beside the concept Home. Such a text
-now yields to a known concept, and otherwise raises the question.
+now yields to a known concept, and otherwise raises the question. It also found that a local concept named `Expired` counted as a known survival, so only the
+vocabularies of places do now. And a ward stayed an admission after its ongoing emergency visit had become the stay, so only an ended visit makes it one.
 
 **Cost.** An export with bare claim codes is asked once for each. A FHIR export with `partOf` is scanned once more for its Encounters. A short visit of an unlisted
 kind is an outpatient visit, and is counted, until an answer says otherwise.

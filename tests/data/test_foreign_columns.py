@@ -1,6 +1,7 @@
 """The further columns of another tool's events, as stored and after an append."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta
+from decimal import Decimal
 
 import numpy as np
 import polars as pl
@@ -84,6 +85,8 @@ def test_a_stated_status_excludes_rows_that_have_two_status_columns(tmp_path):
         ({"deleted_at": [None, TIME]}, ["X"]),
         ({"is_deleted": ["N", "Y"], "status": ["final", "final"]}, ["X"]),
         ({"is_deleted": [0, 0]}, ["X", "Y"]),
+        ({"is_deleted": [Decimal("0.00"), Decimal("1.00")]}, ["X"]),
+        ({"deleted_at": [datetime(1900, 1, 1), datetime(9999, 12, 31)]}, ["X", "Y"]),
     ],
 )
 def test_each_type_of_a_flag_or_a_result_time_is_read_or_refused(tmp_path, columns, expected):

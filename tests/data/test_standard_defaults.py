@@ -73,6 +73,12 @@ def create_visits(**cells):
     return {"visit_occurrence": [create_visit(**cells)]}
 
 
+def create_local_disposition(name, text):
+    concept = {"concept_id": 2000000020, "concept_name": name, "vocabulary_id": "Local", "concept_code": text}
+    visits = create_visits(discharged_to_concept_id=concept["concept_id"], discharged_to_source_value=text)
+    return visits | {"concept": [concept]}
+
+
 @pytest.mark.parametrize(
     ("records", "name", "included_codes", "excluded_codes"),
     [
@@ -108,6 +114,7 @@ def create_visits(**cells):
             FATAL_CODES,
             STAY_CODES,
         ),
+        (create_local_disposition("Other", "20"), "discharge disposition 20", FATAL_CODES, STAY_CODES),
         ([create_observation(status="W", valueInteger=1)], "W", [CREATININE_CODE], []),
         (
             [create_observation(modifierExtension=[{"url": LOCAL_SYSTEM, "valueBoolean": True}])],
@@ -130,6 +137,7 @@ def create_visits(**cells):
         "fhir_death",
         "text",
         "fhir_text",
+        "local_concept",
         "status",
         "modifier",
         "nested_modifier",
@@ -154,6 +162,7 @@ def test_an_unknown_value_raises_one_question(
         (create_visits(discharged_to_source_value="IN_HOSPITAL_DEATH"), FATAL_CODES),
         (create_visits(discharged_to_source_value="Verstorben"), FATAL_CODES),
         (create_visits(discharged_to_source_value="Not deceased"), STAY_CODES),
+        (create_local_disposition("Expired", "5"), FATAL_CODES),
         (
             create_visits(discharged_to_concept_id=8536, discharged_to_source_value="Leave expired"),
             STAY_CODES,
@@ -265,8 +274,9 @@ def test_a_person_may_have_its_death_and_a_source_gender(target):
         ({}, "WARD_ADMISSION"),
         ({"subject": create_reference("Patient/mother")}, "HOSPITAL_ADMISSION"),
         ({"class": {"code": "EMER"}, "end": ADMISSION + HOUR}, "HOSPITAL_ADMISSION"),
+        ({"class": {"code": "EMER"}, "end": None, "status": "in-progress"}, "WARD_ADMISSION"),
     ],
-    ids=["stay", "mother", "emergency"],
+    ids=["stay", "mother", "emergency", "ongoing_emergency"],
 )
 def test_only_a_part_of_the_same_patients_stay_is_no_admission(target, is_parent_stored, elements, code):
     parent = create_encounter(**elements)

@@ -76,6 +76,18 @@ def test_a_repeated_row_changes_no_label(tmp_path, indexes):
     assert derive_outcomes(tmp_path / "repeated", repeated) == derive_outcomes(tmp_path / "plain", events)
 
 
+@pytest.mark.parametrize("days", [30, 1000])
+@pytest.mark.parametrize(("periods", "expected"), [([(0,)], []), ([(0,), (0, 72)], [(0, 24, False)])])
+def test_the_end_of_an_instant_stay_closes_no_earlier_one(tmp_path, days, periods, expected):
+    events = [*list_boundaries(*periods, (days * DAY, days * DAY)), (days * DAY, DEATH)]
+    assert derive_rows(tmp_path, read_template("mortality"), events) == expected
+
+
+def test_a_repeated_discharge_at_a_transfer_changes_no_label(tmp_path):
+    events = [*list_boundaries((0, 72), (72, 240)), (72, DISCHARGE)]
+    assert derive_rows(tmp_path, read_template("length_of_stay"), events) == [(0, 24, 10)]
+
+
 def test_a_missing_discharge_does_not_affect_a_much_later_stay(tmp_path):
     start = 100 * DAY
     labels = derive_outcomes(tmp_path, list_boundaries((0,), (start, start + 72)))

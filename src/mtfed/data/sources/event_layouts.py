@@ -16,6 +16,8 @@ from mtfed.protocol.errors import DataError
 FALSE_CELLS = ["0", "0.0", "false", "f", "no", "n", "否"]
 
 _TIME_SUFFIX = re.compile(r"(?:date|time|日期|时间)+$")
+_UNSET_PATTERN = r"^0+(?:[.,]0*)?$|^(?:000[01]-|1753-01-01|1899-12-3|19[07]0-01-01|[2-9]9\d\d-)"
+"""Zero, and the placeholder dates of a column such as `deleted_at`."""
 _BOUNDS = r"^(?:[<>]=?|[≤≥])$"
 
 
@@ -25,6 +27,7 @@ def select_cell(index: int | None) -> pl.Expr:
 
 def select_retraction(cell: pl.Expr) -> pl.Expr:
     """Return the status that a cell of a retraction column gives, or null."""
+    cell = pl.when(~cell.str.contains(_UNSET_PATTERN)).then(cell)
     return pl.when(~is_missing(cell) & ~cell.str.to_lowercase().is_in(FALSE_CELLS)).then(
         pl.lit(RETRACTED_STATUS)
     )

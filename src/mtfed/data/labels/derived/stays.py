@@ -52,7 +52,7 @@ def resolve_stays(
 
 
 def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[Stay]:
-    """Give each end to the last earlier start that has none. The result is sorted by `start`."""
+    """Give each end to the last start that has none. The result is sorted by `start`."""
     stays: list[Stay] = []
     open_stays: list[Stay] = []
 
@@ -70,14 +70,17 @@ def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[St
         return count
 
     for time, start_count, end_count, _ in slots:
-        remaining_count = close_stays(time, end_count)
+        count = min(end_count, 1) if may_repeat_rows and start_count else end_count
+        # An end beside a start belongs to that start, so that a stay without a record of its end takes none.
+        if start_count and count and open_stays and time - open_stays[-1].start < _MINIMUM_JOINED_DURATION:
+            count += close_stays(time, 1) - 1
         added = [
             Stay(time, time, has_end=False, may_be_copy=may_repeat_rows and index < start_count - 1)
             for index in range(start_count)
         ]
         stays += added
         open_stays += added
-        if close_stays(time, remaining_count):
+        if close_stays(time, count):
             stays.append(Stay(time, time, has_start=False))
     return [stay for stay in stays if stay.has_end or not stay.may_be_copy]
 

@@ -75,9 +75,10 @@ def describe_encounter(encounter: resources.Encounter, subject: str, parent: Par
 
 
 def describe_parent(encounter: resources.Encounter, subject: str) -> Parent:
+    """A visit may become a stay until it has ended."""
     facts = describe_encounter(encounter, subject, None)
     is_visit = facts.kind in (codes.EMERGENCY, codes.OUTPATIENT) and not facts.unknown_kind
-    return Parent(subject, may_be_stay=facts.may_be_inpatient or not is_visit)
+    return Parent(subject, may_be_stay=facts.may_be_inpatient or not (is_visit and facts.end))
 
 
 def _find_class_kind(coding: resources.Coding) -> str | None:

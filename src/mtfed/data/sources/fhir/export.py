@@ -273,12 +273,10 @@ def _find_parents(paths: Sequence[Path], directory: Path) -> dict[str, Parent]:
                     if subject := get_target_id(encounter.subject, "Patient"):
                         parents[header.id] = describe_parent(encounter, subject)
     if keys := {f"Encounter/{name}": 0 for name in parent_ids - {"", *parents}}:
-        stay_codes = [
-            codes.ENCOUNTER_CODES[kind][0] for kind in (codes.HOSPITAL, codes.WARD, codes.INTENSIVE_CARE)
-        ]
+        end_codes = [codes.ENCOUNTER_CODES[kind][1] for kind in (codes.EMERGENCY, codes.OUTPATIENT)]
         stored = _list_retractions(directory, keys).group_by("result_id", "subject_id")
-        for key, subject, is_stay in stored.agg(pl.col("code").is_in(stay_codes).any()).rows():
-            parents[key.removeprefix("Encounter/")] = Parent(subject, is_stay)
+        for key, subject, is_visit in stored.agg(pl.col("code").is_in(end_codes).any()).rows():
+            parents[key.removeprefix("Encounter/")] = Parent(subject, may_be_stay=not is_visit)
     return parents
 
 

@@ -15,7 +15,8 @@ CONCEPTS_FILE = "metadata/omop_concepts.parquet"
 UNKNOWN_PREFIX = "OMOP//"
 
 _SCHEMA = pl.Schema({"concept_id": pl.Int64, "code": pl.String, "answer": pl.String})
-"""`answer` is the name of a concept that is a result, such as Positive."""
+"""`answer` is the name of a concept that is a result, such as Positive, or a fatal disposition."""
+_FATAL_NAME = r"(?i)^(?:patient )?(?:expired|died|deceased)$"
 _REQUIRED_COLUMNS = ("concept_id", "vocabulary_id", "concept_code")
 
 
@@ -84,9 +85,12 @@ def _iterate_concepts(path: Path, options: ImportOptions) -> Iterator[pl.DataFra
     with open_omop_table(path, _REQUIRED_COLUMNS, options) as table:
         for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
             cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
+            name = pl.col("concept_name")
             concepts = cells.select(
                 parse_concept_ids(path, cells["concept_id"]),
                 code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
-                answer=pl.when(domain_id="Meas Value").then("concept_name"),
+                answer=pl.when((pl.col("domain_id") == "Meas Value") | name.str.contains(_FATAL_NAME)).then(
+                    name
+                ),
             )
             yield concepts.drop_nulls(["concept_id", "code"])

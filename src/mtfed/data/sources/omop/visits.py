@@ -37,6 +37,8 @@ _DISPOSITION_CODES = {
     **{f"SNOMED//{code}": DIED for code in FATAL_SNOMED_CODES},
     **{f"UB04 Pt dis status//{code}": disposition for code, disposition in CLAIM_CODES.items()},
 }
+_SITE_VOCABULARIES = r"^(?:Visit|(?:CMS )?Place of Service|NUCC|Medicare Specialty|UB04 Pt dis status)//"
+"""Their other concepts are discharges alive."""
 _DISPOSITION_COLUMNS = {
     "concept": ("discharged_to_concept_id", "discharge_to_concept_id"),
     "text": ("discharged_to_source_value", "discharge_to_source_value"),
@@ -91,8 +93,8 @@ def _select_disposition(
         concept.cast(pl.Int64, strict=False).cast(pl.String), text
     ).get_columns()
     concepts = vocabulary.find_concepts(path, concept_ids)
-    concept_id, code = concepts["concept_id"], concepts["code"]
-    stated = {item: parse_disposition([item]) for item in texts.drop_nulls().unique()}
+    concept_id, code, names = concepts.get_columns()
+    stated = {item: parse_disposition([item]) for item in pl.concat([texts, names]).drop_nulls().unique()}
     disposition = pl.coalesce(
         pl.when(pl.col(f"{prefix}_type_concept_id") == str(_STILL_PATIENT)).then(pl.lit(ONGOING)),
         *(
@@ -100,10 +102,15 @@ def _select_disposition(
             for value, table in (
                 (concept_id, _DISPOSITION_CONCEPTS),
                 (code, _DISPOSITION_CODES),
+                (names, stated),
                 (text, stated),
             )
         ),
     )
-    is_known = disposition.is_not_null() | code.is_not_null() | concept_id.is_in(list(_VISIT_KINDS))
+    is_known = (
+        disposition.is_not_null()
+        | code.str.contains(_SITE_VOCABULARIES)
+        | concept_id.is_in(list(_VISIT_KINDS))
+    )
     is_ambiguous = text.is_in(list(filter(is_ambiguous_disposition, stated))) & ~is_known.fill_null(False)
     return [disposition.alias("disposition"), pl.when(is_ambiguous).then(text).alias("ambiguous_disposition")]
