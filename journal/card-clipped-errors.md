@@ -11,10 +11,10 @@
 | The histograms show | The card |
 |---|---|
 | Over 4% of clipped labels, which no labels with that `mean` and `std` have | No figure, and the reason |
-| Most errors in the two bins next to 0 | The same |
+| Most errors in the two bins next to 0, and a mean error under 0.03 std | The same |
 | Bins that cause over 5% of the labels' variance | No R², and the reason |
 | Fewer clipped labels, beyond the noise | Each interval extends to the value with those labels at 10 std, their mean in the heaviest Pareto tail that has a variance |
 
-Wider bins were not built: the noise of a bin counts with its squared value, and already gives R² an error of .16.
+A few labels far beyond 10 std, which the true `std` cannot have, still go unnoticed. Wider bins were not built: the noise of a bin counts with its squared value, and already gives R² an error of .16.
 
 **Test.** `test_the_error_of_a_regression_is_right_with_any_mean_and_std` and `test_each_figure_of_a_regression_is_covered_or_withheld_for_its_scale` in `tests/tasks/test_card_figures.py`.

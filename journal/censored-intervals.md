@@ -86,6 +86,6 @@ Federations of five sites in process, with "small" and the horizons 60 and 365 d
 **What remains.** With few late events, or under a privacy budget's noise, the prior of a constant hazard outweighs the sums, and a steeply rising hazard is underestimated. Eight strata have eight times the noise variance in their total, so a few such cases are worse than before.
 If no patient of some risk is followed to the horizon, no estimator has data for it.
 
-**Cost.** The sum has 128 values for 16, and needs a pass over a head's sample of subjects in three rounds. A site scores its censored rows four times in a cycle. Without a budget, that is at most 8 times a head sample's subjects, and the others get the weights of all strata together. A fit takes about 10 ms for 2, which made `evaluate --by` four times slower. The resamples of that and of `site compare` therefore share one fit, so their intervals of the losses omit its error. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
+**Cost.** The sum has 128 values for 16, and needs a pass over a head's sample of subjects in three rounds. A site scores its censored rows four times in a cycle. Without a budget, a site with more rows than 16 times a head sample's subjects scores those of a hashed sample, and the others get the weights of all strata together. A review found that one subject could displace others in both samples. The sampled sum therefore has √2 times the noise, and the rate of the scored sample is a power of two that follows no outcome. A fit takes about 10 ms for 2, which made `evaluate --by` four times slower. The resamples of that and of `site compare` therefore share one fit, so their intervals of the losses omit its error. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
 
-**Tests.** `tests/learning/test_censoring.py`, `tests/learning/test_censoring_without_proportional_odds.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.
+**Tests.** `tests/learning/test_censoring.py`, `tests/model/test_event_time_samples.py`, `tests/learning/test_censoring_without_proportional_odds.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.

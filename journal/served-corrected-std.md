@@ -8,7 +8,7 @@
 
 **Fix.** A factor changes the mean too, so a mean within a factor of 1.5 shows the same unit. The std still decides for a mean near 0.
 
-A mean that was corrected by a factor of 1.5 still counted as another unit. The schemas alone cannot tell, so the record now has the site's own mean and std of each code, with two digits. If they are similar under both schemas, the source has not changed, and the lines apply. For a code without values at the site, the version refuses only if one factor could explain both the mean and the std.
+A mean that was corrected by a factor of 1.5 still counted as another unit. The schemas alone cannot tell, so the record now has the site's own mean and std of each code that 5 subjects have, with two digits. If they are similar under both schemas, the source has not changed, and the lines apply. For any other code, the version refuses only if one factor could explain both the mean and the std.
 
 **Cost.** Each load of the data estimates those scalings, from at most a million values.
 

@@ -123,7 +123,9 @@ def test_predictions_in_a_few_bins_give_no_false_auroc(factor):
     assert is_covered_or_withheld(
         result, "auroc", create_task_type(BINARY).compute_metrics(outputs, labels).auroc
     )
-    assert "auroc" in result.metrics or "too similar" in list_card_warnings(result)[0]
+    assert ["too similar" in text for text in list_card_warnings(result)] == [True] * (
+        "auroc" not in result.metrics
+    )
 
 
 def test_an_interval_that_a_long_tail_widens_does_not_blame_the_number_of_subjects():
@@ -133,3 +135,13 @@ def test_an_interval_that_a_long_tail_widens_does_not_blame_the_number_of_subjec
     outputs = (labels * generator.lognormal(0, 0.1, len(labels)) - task.mean) / task.std
     result = estimate_from_rows(task, (outputs, labels, np.arange(len(labels))), variance=VARIANCE)
     assert ["beyond 5 std" in text for text in list_card_warnings(result)] == [True]
+
+
+def test_labels_that_are_mostly_0_keep_their_figures():
+    generator = np.random.default_rng(0)
+    predictions = 2.0 * (generator.random(30_000) < 0.2)
+    labels = predictions * generator.uniform(0.3, 1.7, len(predictions))
+    task = TaskSettings(type="regression", mean=0.4, std=0.9)
+    rows = (predictions - task.mean) / task.std, labels, np.arange(len(labels))
+    estimate = estimate_from_rows(task, rows, variance=VARIANCE).metrics["r2"]
+    assert estimate.lower <= 1 - np.square(predictions - labels).mean() / labels.var() <= estimate.upper

@@ -36,7 +36,7 @@ _METHOD = (
     "The sites scored their held_out subjects with the federation's heads, without any site's adaptation, "
     "and sent only noisy counts. Each 95% interval allows for that noise and for the sampling of subjects. "
     f"A regression's labels, predictions and errors are clipped at {VALUE_LIMIT:g} standard deviations, "
-    "and an interval allows for labels beyond that. Rows of up to about 20 subjects who have far more "
+    "and an interval allows for labels twice as far. Rows of up to about 20 subjects who have far more "
     "than the others are left out. "
     "The figures describe the sites together, so a hospital should also check its own patients and their "
     "subgroups, with mtfed evaluate --by."

@@ -31,6 +31,10 @@ _MAXIMUM_CLIPPED_FRACTION = 1 / VALUE_LIMIT**2
 """By Chebyshev's inequality, labels with the task's `mean` and `std` have no higher one."""
 _MAXIMUM_ROUNDING_FRACTION = 0.05
 """Of a variance, the part that may come from the width of the bins."""
+_SMALLEST_RESOLVED_ERROR = 2 * VALUE_EDGES[BIN_COUNT // 2 + 1]
+"""A smaller mean error is mostly the width of the two bins next to 0, if most rows are in those."""
+_MAXIMUM_TIE_FRACTION, _LARGE_SAMPLE_FACTOR = 0.6, 20
+"""More tied pairs leave no AUROC in a sample of that many times the minimum, whose merged bins have few."""
 
 Omission = Literal["scale", "equal_predictions"]
 
@@ -92,8 +96,10 @@ def estimate_metrics(counts: OutputCounts, settings: TaskSettings, *, is_continu
             has_long_tail=bool(metrics and _estimate_excesses(first).any()),
         )
     curves = _Curves.from_replicates(first, second, counts.histograms)
-    if len(curves.edges) == 2:  # All rows are in one merged bin, which gives an AUROC of 0.5 for any model.
-        is_small = row_count < 3 * _get_minimum_count(*counts.histograms)
+    size_factor = row_count / _get_minimum_count(*counts.histograms)
+    has_ties = size_factor > _LARGE_SAMPLE_FACTOR and curves.tie_fraction > _MAXIMUM_TIE_FRACTION
+    if has_ties or len(curves.edges) == 2:  # One bin gives an AUROC of 0.5 for any model.
+        is_small = size_factor < 3
         return OutputMetrics(
             site_count=counts.site_count,
             row_count=row_count,
@@ -172,14 +178,17 @@ def _estimate_errors(
     centers = (VALUE_EDGES[:-1] + VALUE_EDGES[1:]) / 2
     centers[[0, -1]] = VALUE_EDGES[[0, -1]]  # Most of their rows are clipped.
     labels, errors = (item / np.maximum(item.sum(axis=1, keepdims=True), 1e-9) for item in (labels, errors))
-    clipped, central = labels[:, [0, -1]], errors[:, BIN_COUNT // 2 - 1 : BIN_COUNT // 2 + 1].sum(1)
-    if (
-        _create_estimate(clipped.sum(1)).lower > _MAXIMUM_CLIPPED_FRACTION
-        or _create_estimate(central).lower > 0.5
-    ):
-        return {}, "scale"
     variance, squared_error = labels @ centers**2 - (labels @ centers) ** 2, errors @ centers**2
     absolute_error, mean_error = errors @ np.abs(centers), errors @ centers
+    clipped_fraction, central = (
+        labels[:, [0, -1]].sum(1),
+        errors[:, BIN_COUNT // 2 - 1 : BIN_COUNT // 2 + 1].sum(1),
+    )
+    if _create_estimate(clipped_fraction).lower > _MAXIMUM_CLIPPED_FRACTION or (
+        _create_estimate(central).lower > 0.5
+        and _create_estimate(absolute_error).upper < _SMALLEST_RESOLVED_ERROR
+    ):
+        return {}, "scale"
     excesses = _estimate_excesses(labels)
     squared_excess = 3 * VALUE_LIMIT * excesses.sum()
     r2, tail_r2 = (
@@ -241,18 +250,23 @@ class _Curves:
             _get_minimum_count(histograms[1]),
         )
 
+    @property
+    def tie_fraction(self) -> float:
+        """That of the pairs of a negative and a positive row that are in one bin."""
+        negatives, positives = self.negatives[1], self.positives[1]
+        return float(np.diff(negatives) @ np.diff(positives) / (negatives[0] * positives[0]))
+
     def estimate_areas(self) -> dict[str, Estimate]:
         negatives, positives = self.negatives, self.positives
         sensitivities, rows = positives / positives[:, :1], positives + negatives
         mean_sensitivities = (sensitivities[:, :-1] + sensitivities[:, 1:]) / 2
         precisions = (positives[:, :-1] + positives[:, 1:]) / np.maximum(rows[:, :-1] + rows[:, 1:], 1e-9)
         # The order within a bin is unknown. For normal scores, that costs at most half the squared ties.
-        tie_fraction = np.diff(negatives[1]) @ np.diff(sensitivities[1]) / negatives[1, 0]
         auroc = (-np.diff(negatives) * mean_sensitivities).sum(1) / negatives[:, 0]
         auprc = (-np.diff(sensitivities) * precisions).sum(1)
         top_gain = sensitivities[1, -2] ** 2 * (1 - precisions[1, -1])
         return {
-            "auroc": _create_estimate(auroc, alternative=auroc + tie_fraction**2 / 2),
+            "auroc": _create_estimate(auroc, alternative=auroc + self.tie_fraction**2 / 2),
             "auprc": _create_estimate(auprc, alternative=auprc + top_gain / 2),
             "prevalence": _create_estimate(positives[:, 0] / rows[:, 0]),
         }

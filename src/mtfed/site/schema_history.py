@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features.event_table import EventFeatures
@@ -30,6 +31,8 @@ from mtfed.storage.files import write_atomically
 
 _SERIES_LIMIT = 10**6
 """The size of the sample from which the scalings of all codes are estimated."""
+_MINIMUM_RECORDED_COUNT = 5
+"""The scaling of fewer values would keep an erased patient's."""
 
 _logger = logging.getLogger(__name__)
 
@@ -112,8 +115,13 @@ def record_accepted_mapping(
         return
     if (stored := read_schema_history(state)) and stored.features == features:
         others = (item for item in stored.accepted if item.features != features)
-        current = SchemaMapping(features, dataset.rules.mapping, _estimate_scalings(dataset, features))
-        _write_history(state, replace(stored, accepted=(_create_entry(current, stored), *others)), stored)
+        groups = _group_values(dataset, features)
+        scalings = {code: estimate_scaling(values) for code, values in groups.items()}
+        recorded_codes = [code for code, values in groups.items() if len(values) >= _MINIMUM_RECORDED_COUNT]
+        entry = _create_entry(
+            SchemaMapping(features, dataset.rules.mapping, scalings), recorded_codes, stored
+        )
+        _write_history(state, replace(stored, accepted=(entry, *others)), stored)
 
 
 def record_first_update(state: SiteState, epoch: int, base_version: int) -> None:
@@ -125,7 +133,9 @@ def record_first_update(state: SiteState, epoch: int, base_version: int) -> None
         _write_history(state, replace(stored, accepted=(entry, *others)), stored)
 
 
-def _create_entry(current: SchemaMapping, history: SchemaHistory) -> AcceptedMapping:
+def _create_entry(
+    current: SchemaMapping, recorded_codes: Sequence[str], history: SchemaHistory
+) -> AcceptedMapping:
     means = {code: mean for code, (mean, _) in current.site_scalings.items()}
     accepted = [item.create_mapping() for item in history.accepted]
     kept = SchemaMapping(
@@ -133,7 +143,8 @@ def _create_entry(current: SchemaMapping, history: SchemaHistory) -> AcceptedMap
     )
     scalings = {
         code: (float(f"{mean:.2g}"), float(f"{std:.2g}"))
-        for code, (mean, std) in current.site_scalings.items()
+        for code in recorded_codes
+        for mean, std in [current.site_scalings[code]]
     }
     edits: list[TrainedEdit] = []
     for key, local_code in {
@@ -163,8 +174,8 @@ def _create_entry(current: SchemaMapping, history: SchemaHistory) -> AcceptedMap
     )
 
 
-def _estimate_scalings(dataset: SiteDataset, features: Sequence[FeatureSpec]) -> dict[str, Scaling]:
-    """Estimate the scaling of each code that has values, from each subject's first one."""
+def _group_values(dataset: SiteDataset, features: Sequence[FeatureSpec]) -> dict[str, NDArray[np.float32]]:
+    """Return each subject's first value of each code that has a scaling and any values."""
     if not isinstance(dataset.training.features, EventFeatures):
         return {}
     arrays = dataset.training.features.table.arrays
@@ -176,7 +187,7 @@ def _estimate_scalings(dataset: SiteDataset, features: Sequence[FeatureSpec]) ->
     order = indexes.argsort(kind="stable")
     distinct, starts = np.unique(indexes[order], return_index=True)
     groups = zip(distinct, np.split(values[order], starts)[1:], strict=True)
-    return {features[index].code: estimate_scaling(part) for index, part in groups if features[index].std}
+    return {features[index].code: part for index, part in groups if features[index].std}
 
 
 def _write_history(state: SiteState, history: SchemaHistory, stored: SchemaHistory | None) -> None:

@@ -1,6 +1,7 @@
 """A site's sum for `mtfed.learning.event_times`, and the outputs that select its rows' survivor weights."""
 
 import contextlib
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
@@ -17,12 +18,15 @@ from mtfed.model.training.sampling import compute_head_subject_limit
 from mtfed.model.training.subject_rows import draw_subject_rows
 from mtfed.model.training.subject_sums import BoundedSum, SubjectSum
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.outputs import get_task_name
 from mtfed.tasks import create_task_type
 from mtfed.tasks.censoring import TERM_BOUND, compute_bin_terms, sum_strata
 from mtfed.tasks.time_to_event import decode_labels
 
-_SCORED_ROW_FACTOR = 8
-"""A site without a privacy budget scores this multiple of a head sample's subjects at most."""
+_DISPLACEMENT_FACTOR = math.sqrt(2)
+"""On the bound and the noise of a sample, in which one subject can displace another."""
+_SCORED_ROW_FACTOR = 16
+"""Without a privacy budget, a task with more rows than this multiple of a head's subjects is sampled."""
 
 
 def compute_event_time_sums(context: RoundContext) -> Iterator[SubjectSum]:
@@ -31,21 +35,24 @@ def compute_event_time_sums(context: RoundContext) -> Iterator[SubjectSum]:
     for index, name in enumerate(directive.loss_weights):
         if FIELD_NAME in directive.extra_fields.get(name, {}):
             dataset = replace(context.dataset.training, labels=context.interval_labels)
-            subjects = np.arange(len(dataset.subject_index))
-            if not context.has_budget:
-                limit = compute_head_subject_limit(encoder.layout.parameter_count)
-                subjects = np.sort(
-                    subjects[hash_integers(dataset.subject_index.subject_ids).argsort()[:limit]]
+            subjects, factor = np.arange(len(dataset.subject_index)), 1.0
+            limit = compute_head_subject_limit(encoder.layout.parameter_count)
+            if len(subjects) >= limit and not context.has_budget:
+                first_output = min(
+                    item for item in dataset.labels if get_task_name(item) == get_task_name(name)
                 )
+                subjects = np.sort(dataset.subject_index.sample_subjects(dataset.labels[first_output], limit))
+                factor = _DISPLACEMENT_FACTOR
             rows = draw_subject_rows(dataset, directive, context.key, limit=1, subjects={name: subjects})
             logits = _score_rows(encoder, context.inputs.base, name, dataset, rows.rows, context.has_budget)
             terms = compute_bin_terms(*decode_labels(rows.targets[:, index].numpy()))
             yield BoundedSum(
                 task=name,
                 field=FIELD_NAME,
-                terms=sum_strata(terms, logits[:, 0])[None],
+                terms=sum_strata(terms, logits[:, 0])[None] / factor,
                 subject_ids=np.zeros(1, np.intp),
                 bound=TERM_BOUND,
+                expansion_factor=factor,
             )
 
 
@@ -61,8 +68,9 @@ def score_censored_rows(
         intervals = map(decode_labels, task_type.list_interval_labels(labels))
         rows = np.flatnonzero(np.any([~is_event & (positions < 1) for positions, is_event in intervals], 0))
         limit = _SCORED_ROW_FACTOR * compute_head_subject_limit(encoder.layout.parameter_count)
-        if len(rows) > limit and not has_budget:
-            rows = np.sort(rows[hash_integers(dataset.subject_ids[rows]).argsort(kind="stable")[:limit]])
+        if (ratio := np.count_nonzero(~np.isnan(labels)) / limit) > 1 and not has_budget:
+            # The rate follows no outcome, and changes only when the labelled rows double.
+            rows = rows[hash_integers(dataset.subject_ids[rows]) < 2 ** (64 - math.ceil(math.log2(ratio)))]
         results[task] = np.full((len(labels), task_type.output_count), np.nan, np.float32)
         with encoder.isolate_rows() if has_budget else contextlib.nullcontext():
             results[task][rows] = _score_rows(encoder, model, task, dataset, rows, has_budget)
