@@ -40,6 +40,7 @@ from mtfed.learning.weights import (
     compute_task_weights,
     estimate_event_counts,
 )
+from mtfed.learning.wide_schedule import plan_wide_round
 from mtfed.learning.workload import plan_workload
 from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.learning import TaskState, TrainingDirective
@@ -67,13 +68,14 @@ class TrainingPhase:
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         directive = plan_workload(directive, context)
+        annealing = compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate
         directive = plan_paths(
             directive,
             settings.tasks,
             code_count=count_path_codes(context.definition.features),
-            annealing=compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate,
+            annealing=annealing,
         )
-        return replace(
+        directive = replace(
             request_event_times(_request_label_scales(directive, context), context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
@@ -93,6 +95,7 @@ class TrainingPhase:
             else 1.0,
             whitening_damping=compute_whitening_damping(event_count),
         )
+        return plan_wide_round(directive, context, annealing=annealing)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state = get_state(plan)
@@ -101,6 +104,7 @@ class TrainingPhase:
             training=replace(
                 directive.training, step_count=state.step_factor * directive.training.step_count
             ),
+            whitens_block=get_directive(plan).whitens_block,
             task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
             label_weights={
                 task: weight
