@@ -36,14 +36,8 @@ class Directive(Struct, frozen=True, kw_only=True):
     """The factor on the step of each hashed matrix."""
     input_gain: Fraction = 1.0
     """The factor on the step and the decay of an input layer that a hashed block follows."""
-    radius_factor: Positive = 1.0
-    """The factor on the trust region's first and largest radius."""
-    momentum_retention: Fraction = 1.0
-    """The factor on the momentum that the round inherits."""
     projection_decay_factor: NonNegative = 1.0
     """The factor on the decay of a hashed block's projection."""
-    whitens_block: bool = False
-    """As in `TrainingDirective`."""
     whitening_damping: NonNegative = 1.0
 
     @property

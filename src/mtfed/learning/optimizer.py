@@ -66,17 +66,8 @@ class Transform(Protocol):
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings, rate = plan.settings.aggregation, get_directive(plan).rate
     return [
-        TrustRegion(
-            settings.learning_rate,
-            rate=rate,
-            is_trained=bool(get_state(plan).squared_errors),
-            radius_factor=get_directive(plan).radius_factor,
-        ),
-        NesterovMomentum(
-            settings.momentum,
-            learning_rate=compute_step_gain(plan) * rate,
-            retention=get_directive(plan).momentum_retention,
-        ),
+        TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(get_state(plan).squared_errors)),
+        NesterovMomentum(settings.momentum, learning_rate=compute_step_gain(plan) * rate),
         HashedGain(get_directive(plan).hashed_gain),
         Whitening(
             settings.whitening_gain,
@@ -157,8 +148,6 @@ class TrustRegion(Transform):
     rate: float
     is_trained: bool
     """Without a last delta, as after an upgrade, a trained encoder starts at the smallest radius."""
-    radius_factor: float = 1.0
-    """It multiplies the first and the largest radius."""
     state_names: ClassVar[tuple[str, ...]] = ("last_delta",)
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
@@ -166,8 +155,8 @@ class TrustRegion(Transform):
             return
         last_delta = state["last_delta"]
         factor = math.sqrt(max(self.rate, _MINIMUM_RADIUS_RATE))
-        smallest, largest = _RADIUS_RANGE[0] / factor, self.radius_factor * _RADIUS_RANGE[1] / factor
-        radius = smallest if self.is_trained else self.radius_factor * _FIRST_RADIUS / factor
+        smallest, largest = (radius / factor for radius in _RADIUS_RANGE)
+        radius = smallest if self.is_trained else _FIRST_RADIUS / factor
         if last_size := _measure_size(step, last_delta):
             growth = _RADIUS_GROWTH + _RADIUS_COSINE_GAIN * _measure_cosine(step, last_delta)
             radius = min(max(growth * last_size, smallest), largest)
@@ -198,20 +187,19 @@ def _measure_cosine(step: EncoderStep, last_delta: Vector) -> float:
 
 @dataclass(frozen=True)
 class NesterovMomentum(Transform):
-    """`m = retention * momentum * m + delta`, then `delta = learning_rate * (delta + momentum * m)`.
+    """`m = momentum * m + delta`, then `delta = learning_rate * (delta + momentum * m)`, in float32.
 
-    The arithmetic is in float32. A hashed matrix has a `retention` of 0, because its subspace is new.
+    A hashed matrix starts each round with zero momentum, because its subspace is new.
     """
 
     momentum: float
     learning_rate: float
-    retention: float = 1.0
     state_names: ClassVar[tuple[str, ...]] = ("momentum",)
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         velocity = state["momentum"]
         for tensor, indexes in step.layout.iterate_slices():
-            velocity[indexes] *= np.float32(self.retention * self.momentum * (tensor.name in step.parents))
+            velocity[indexes] *= np.float32(self.momentum * (tensor.name in step.parents))
         with np.errstate(over="ignore", invalid="ignore"):
             velocity += step.delta
             step.delta += np.float32(self.momentum) * velocity

@@ -40,7 +40,7 @@ from mtfed.learning.weights import (
     compute_task_weights,
     estimate_event_counts,
 )
-from mtfed.learning.wide_schedule import plan_wide_round
+from mtfed.learning.wide_schedule import regularize_small_tasks
 from mtfed.learning.workload import plan_workload
 from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.learning import TaskState, TrainingDirective
@@ -95,7 +95,7 @@ class TrainingPhase:
             else 1.0,
             whitening_damping=compute_whitening_damping(event_count),
         )
-        return plan_wide_round(directive, context, annealing=annealing)
+        return regularize_small_tasks(directive, context, annealing=annealing)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state = get_state(plan)
@@ -104,7 +104,6 @@ class TrainingPhase:
             training=replace(
                 directive.training, step_count=state.step_factor * directive.training.step_count
             ),
-            whitens_block=get_directive(plan).whitens_block,
             task_states={output: state.get_task(output) for output in list_site_outputs(directive)},
             label_weights={
                 task: weight

@@ -1,7 +1,8 @@
-"""The training rounds of "40m" in a cycle that starts from its initial weights, with ample data.
+"""The later training rounds of "40m" in a cycle at the full rate, with ample data.
 
-Its first rounds take longer steps with less momentum. Its later rounds regularize the small tasks, whose
-labels the block would otherwise memorize. See journal/rounds-to-target.md.
+A small task has learned its features while the rate was near its peak. Further steps fit its training labels,
+mostly in the block's projection. So its weight falls with the rate, and the projection's decay falls later
+than the rate. See journal/rounds-to-target.md.
 """
 
 import math
@@ -14,10 +15,6 @@ from mtfed.learning.schedule import REFERENCE_EVENT_COUNT, RESTART_PEAK_RATE
 from mtfed.learning.weights import normalize_weights
 
 _FIRST_WIDE_DEFINITION_VERSION = 3
-_RADIUS_FACTOR = 2.0
-_MOMENTUM_RETENTION = 0.45
-_HASHED_GAIN_EVENT_COUNT = 21_000
-_MAXIMUM_HASHED_GAIN = 1.7
 _MAXIMUM_DECAY_FACTOR = 2.0
 _FULL_WEIGHT_ANNEALING = 0.8
 """Below this fraction of the peak rate, the weight of a task with few events falls like the rate."""
@@ -25,7 +22,7 @@ _HALF_EXPONENT_EVENT_COUNT = 500
 """With this many events, it falls like the rate's root."""
 
 
-def plan_wide_round(directive: Directive, context: PlanningContext, *, annealing: float) -> Directive:
+def regularize_small_tasks(directive: Directive, context: PlanningContext, *, annealing: float) -> Directive:
     """Return `directive` for a round at the fraction `annealing` of its cycle's peak rate.
 
     It stays unchanged for another encoder, fewer than `REFERENCE_EVENT_COUNT` events without a privacy
@@ -49,9 +46,5 @@ def plan_wide_round(directive: Directive, context: PlanningContext, *, annealing
     return replace(
         directive,
         task_weights=normalize_weights(weights),
-        whitens_block=True,
-        radius_factor=_RADIUS_FACTOR,
-        momentum_retention=_MOMENTUM_RETENTION,
-        hashed_gain=min(event_count / _HASHED_GAIN_EVENT_COUNT, _MAXIMUM_HASHED_GAIN),
         projection_decay_factor=min(1 / annealing, _MAXIMUM_DECAY_FACTOR),
     )

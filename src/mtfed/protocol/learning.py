@@ -178,8 +178,6 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The round's share of what remains of a privacy budget that is to last until the cycle's end."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
-    whitens_block: bool = False
-    """Whether the gated block of "40m" gets a preconditioner from more rows, with a lower damping."""
     label_weights: dict[Name, Fraction] = {}
     """The label's weight in a target of the local steps. The incumbent's prediction has the rest."""
     capped_counts: dict[Name, PositiveCount] = {}

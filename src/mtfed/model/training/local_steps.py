@@ -21,7 +21,7 @@ from mtfed.model.training.head_statistics import (
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.local_tasks import create_local_task
-from mtfed.model.training.optimizer import NOISE_ROW_COUNT, LocalOptimizer, count_sample_rows
+from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.sampling import SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_encoder_targets, mix_incumbent_predictions, scale_labels
 from mtfed.protocol.base import encode
@@ -29,6 +29,8 @@ from mtfed.protocol.definition import Subspace
 from mtfed.runtime.allocator import release_free_memory
 from mtfed.updates.encoding import TrainingResult
 
+_NOISE_ROW_COUNT = 32
+"""The rows whose gradient gives the encoder's noise its scale and its directions."""
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the next round's page faults."""
 
@@ -117,9 +119,7 @@ def _train_encoder(
     anchor_loss = AnchorLoss(
         encoder, base, directive, anchors=context.inputs.anchors, features=features, rows=rows
     )
-    typical_rows = features.select_typical_rows(
-        rows[: count_sample_rows(whitens_block=directive.whitens_block)]
-    )
+    typical_rows = features.select_typical_rows(rows[:PRECONDITIONER_ROW_COUNT])
     encoder.controls.dropout_rate = settings.dropout_rate
     with encoder.bind_subspace(cache.training_encoder, subspace):
         optimizer = LocalOptimizer(
@@ -128,7 +128,6 @@ def _train_encoder(
             features.gather_batch(typical_rows),
             learning_rate=scale.local_fraction * settings.learning_rate,
             subject_count=scale.subject_count,
-            whitens_block=directive.whitens_block,
         )
         for draws in batches.steps:
             batch = features.gather_batch(rows[draws])
@@ -144,7 +143,7 @@ def _train_encoder(
                 break
         noise_rms = 0.0
         if heads.has_noise:
-            outputs = encoder.embed(features.gather_batch(typical_rows[:NOISE_ROW_COUNT]))
+            outputs = encoder.embed(features.gather_batch(typical_rows[:_NOISE_ROW_COUNT]))
             _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
             key = context.inputs.derive_noise_key(
                 generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)

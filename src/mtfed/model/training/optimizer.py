@@ -24,14 +24,9 @@ from mtfed.model.training.heads import MAXIMUM_ERROR_RATIO
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.learning import MAXIMUM_BATCH_FACTOR, TrainingSettings
 
-NOISE_ROW_COUNT = 32
-"""The first rows of the sample. Their gradient gives the encoder's noise its scale and its directions."""
-
-_PRECONDITIONER_ROW_COUNT = 64
+PRECONDITIONER_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""
-_BLOCK_ROW_COUNT, _BLOCK_DAMPING = 128, 0.005
-"""Those of a gated block with `whitens_block`: nonlinear features lie in its inputs' weak directions. The
-rows follow the noise's, whose gradient they would otherwise reduce. See journal/rounds-to-target.md."""
+
 _RELATIVE_RATE_FACTOR = 6.0
 """A step's RMS is the learning rate times this factor times the tensor's step scale."""
 _FREQUENCY_FLOOR = 0.01
@@ -58,11 +53,6 @@ def compute_largest_step_sum(settings: TrainingSettings) -> float:
     return largest_step * root_sum * math.sqrt(MAXIMUM_BATCH_FACTOR)  # The last factor is `SiteScale.gain`.
 
 
-def count_sample_rows(*, whitens_block: bool) -> int:
-    """Return the number of rows for the `sample_features` of `LocalOptimizer`."""
-    return NOISE_ROW_COUNT + _BLOCK_ROW_COUNT if whitens_block else _PRECONDITIONER_ROW_COUNT
-
-
 class LocalOptimizer:
     """Trains `encoder` within `Encoder.bind_subspace`.
 
@@ -77,8 +67,8 @@ class LocalOptimizer:
         *,
         learning_rate: float,
         subject_count: int,
-        whitens_block: bool = False,
     ) -> None:
+        damping = max(_WHITENING_DAMPING, _SAMPLING_DAMPING / subject_count)
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(sample_features)
         self._names = list(encoder.parameters)
@@ -88,8 +78,7 @@ class LocalOptimizer:
                 tensor,
                 recorder.inputs.get(id(tensor.operand)),
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
-                minimum_damping=_SAMPLING_DAMPING / subject_count,
-                is_whitened_block=whitens_block and name in encoder.controls.adapted_names,
+                damping=damping,
                 quantity_rows=encoder.controls.quantity_rows.get(name),
             )
             for name, tensor, scale in zip(
@@ -150,8 +139,7 @@ class _TensorOptimizer:
         inputs: tuple[Tensor, int] | None,
         *,
         step_size: float,
-        minimum_damping: float,
-        is_whitened_block: bool,
+        damping: float,
         quantity_rows: Tensor | None,
     ) -> None:
         self._tensor, self._step_size = tensor, step_size
@@ -159,14 +147,7 @@ class _TensorOptimizer:
         if inputs:
             rows = tensor.project_inputs(*inputs)
             scales = _compute_input_scales(rows, tensor.parameter.detach(), quantity_rows)
-            if is_whitened_block:
-                rows, damping = rows[-_BLOCK_ROW_COUNT:], _BLOCK_DAMPING
-            else:
-                rows = rows[torch.randperm(len(rows))[:_PRECONDITIONER_ROW_COUNT]]
-                damping = _WHITENING_DAMPING
-            self._preconditioner = _InputPreconditioner(
-                rows, inputs[1], scales, max(damping, minimum_damping)
-            )
+            self._preconditioner = _InputPreconditioner(rows, inputs[1], scales, damping)
         self.coefficients = tensor.parameter.new_zeros(tensor.shape)
         self._squared_norm_sum, self._value_count, self._rate = 0.0, 0, 0.0
         self.step_sum_bound = 0.0
@@ -234,6 +215,7 @@ class _InputPreconditioner(_Preconditioner):
         self._scales = None if scales is None else scales[:, None]
         if scales is not None:
             inputs, self.largest_scale = inputs * scales, float(scales.max())
+        inputs = inputs[torch.randperm(len(inputs))[:PRECONDITIONER_ROW_COUNT]]
         gram = inputs @ inputs.T
         gram.diagonal().add_(damping * gram.trace() + 1e-12)
         self._basis = torch.linalg.solve_triangular(torch.linalg.cholesky(gram), inputs, upper=False)
