@@ -36,8 +36,6 @@ class Directive(Struct, frozen=True, kw_only=True):
     """The factor on the step of each hashed matrix."""
     input_gain: Fraction = 1.0
     """The factor on the step and the decay of an input layer that a hashed block follows."""
-    projection_decay_factor: NonNegative = 1.0
-    """The factor on the decay of a hashed block's projection."""
     whitening_damping: NonNegative = 1.0
 
     @property

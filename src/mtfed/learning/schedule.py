@@ -162,9 +162,7 @@ def compute_projection_decay(plan: RoundPlan) -> float:
     decay removes. Sites that take more steps are far from overfitting. See journal/hashed-decay.md.
     """
     directive = get_directive(plan)
-    if directive.state.step_factor > 1:
-        return 0.0
-    return directive.projection_decay_factor * min(max(directive.hashed_gain - 1, 0.0), 1.0)
+    return 0.0 if directive.state.step_factor > 1 else min(max(directive.hashed_gain - 1, 0.0), 1.0)
 
 
 def compute_input_gain(state: LearnerState, base_version: int, rate: float) -> float:

@@ -40,7 +40,6 @@ from mtfed.learning.weights import (
     compute_task_weights,
     estimate_event_counts,
 )
-from mtfed.learning.wide_schedule import regularize_small_tasks
 from mtfed.learning.workload import plan_workload
 from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.learning import TaskState, TrainingDirective
@@ -68,14 +67,13 @@ class TrainingPhase:
         noise_strength *= compute_noise_factor(cycle, base.version, event_count)
         can_relearn_features = not (context.definition.is_pretrained or _has_stale_head(base, state))
         directive = plan_workload(directive, context)
-        annealing = compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate
         directive = plan_paths(
             directive,
             settings.tasks,
             code_count=count_path_codes(context.definition.features),
-            annealing=annealing,
+            annealing=compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate,
         )
-        directive = replace(
+        return replace(
             request_event_times(_request_label_scales(directive, context), context),
             trains_encoder=True,
             encoder_noise_variances=compute_noise_variances(
@@ -95,7 +93,6 @@ class TrainingPhase:
             else 1.0,
             whitening_damping=compute_whitening_damping(event_count),
         )
-        return regularize_small_tasks(directive, context, annealing=annealing)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         state = get_state(plan)
