@@ -93,6 +93,11 @@ def test_each_type_of_a_flag_or_a_result_time_is_read_or_refused(tmp_path, colum
     assert list_present_codes(write_directory(tmp_path, columns)) == expected
 
 
+def test_a_result_time_that_is_a_text_of_a_date_is_no_midnight(tmp_path):
+    write_directory(tmp_path, {"storetime": [str(TIME), str(NOW.date())]})
+    assert list_present_codes(state_rules(tmp_path, midnight="time")) == ["X"]
+
+
 def test_a_result_time_with_an_offset_is_compared_in_utc(tmp_path):
     texts = [
         f"{time + timedelta(hours=8):%Y-%m-%dT%H:%M:%S}+08:00" for time in (TIME, NOW + timedelta(hours=1))

@@ -328,6 +328,12 @@ def test_a_condition_is_refuted_without_the_code_of_hl7(target, status):
     assert SEPSIS_CODE not in list_codes(target)
 
 
+@pytest.mark.parametrize("concept_id", [-1, 0, 44814650])
+def test_a_unit_concept_for_a_missing_value_is_no_unit(target, concept_id):
+    import_records(target, {"measurement": [create_measurement(unit_concept_id=concept_id)]})
+    assert [row["unit"] for row in target.read_stored_rows()] == [None]
+
+
 def test_two_answers_without_a_name_are_two_categories(target, tmp_path):
     rows = [
         create_measurement(ADMISSION + index * DAY, value_as_number=None, value_as_concept_id=concept_id)

@@ -91,8 +91,14 @@ class ForeignColumns:
                 convert_times(item) if item.dtype.is_temporal() else self._parse_times(item) for item in times
             )
             latest = pl.select(pl.max_horizontal(columns)).to_series()
-            kind = DATE if all(column.dtype == pl.Date for column in times) else INSTANT
-            events = fill_columns(events, known_time=pl.lit(latest), known_time_kind=pl.lit(kind))
+            is_date = pl.all_horizontal(
+                pl.lit(item.dtype == pl.Date)
+                if item.dtype.is_temporal()
+                else ~pl.lit(item).cast(pl.String).str.contains(":")
+                for item in times
+            )
+            kind = pl.when(is_date).then(pl.lit(DATE)).otherwise(pl.lit(INSTANT))
+            events = fill_columns(events, known_time=pl.lit(latest), known_time_kind=kind)
         return events
 
     def _parse_times(self, texts: pl.Series) -> pl.Series:

@@ -37,6 +37,8 @@ _EARLY_DIAGNOSES = list(
 )
 """No status, and admitting, referral, preliminary and surgical diagnoses. Any other may be a final one."""
 _COMPARATORS = {"4171756": "<", "4171754": "<=", "4172704": ">", "4171755": ">="}
+_NULL_UNITS = (44814649, 44814650, 44814653)
+"""PCORnet's concepts for another, a missing and an unknown value."""
 _BILLING_CODE = r"^(?:ICD|CPT4//|HCPCS//)"
 _RESULT_COLUMNS = (
     *("value_as_number", "value_as_string", "value_as_concept_id", "value_source_value"),
@@ -138,7 +140,10 @@ def _list_results(path: Path, cells: pl.DataFrame, vocabulary: Vocabulary) -> li
         vocabulary.find_concepts(path, cells[name]) for name in ("value_as_concept_id", "unit_concept_id")
     )
     answer_code = answers["code"].fill_null(UNKNOWN_PREFIX + answers["concept_id"].cast(pl.String))
-    unit_code = UNKNOWN_PREFIX + units["concept_id"].cast(pl.String)
+    unit_id = pl.lit(units["concept_id"])
+    unit_code = pl.when(unit_id > 0, ~unit_id.is_in(_NULL_UNITS)).then(
+        UNKNOWN_PREFIX + unit_id.cast(pl.String)
+    )
     text = pl.coalesce("value_as_string", answers["answer"], "value_source_value", answer_code)
     return [
         pl.col("value_as_number").alias("numeric_value"),
