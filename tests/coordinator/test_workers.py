@@ -120,6 +120,33 @@ async def test_a_backlog_of_uploads_delays_neither_short_requests_nor_other_task
     assert sum(admitted[:220]) <= 120 and admission.get_longest_wait_seconds() == 0
 
 
+async def test_the_polls_of_a_commit_are_answered_before_work_that_the_same_commit_starts():
+    admission, commit, order = AdmissionQueue(), asyncio.Event(), []
+
+    async def plan_round():
+        await commit.wait()
+        await admission.wait_for_deliveries()
+        order.append("plan")
+
+    async def answer_poll():
+        await commit.wait()
+        with admission.track_delivery():
+            await admission.wait_for_turn()
+            order.append("poll")
+
+    tasks = asyncio.gather(plan_round(), *(answer_poll() for _ in range(100)))
+    await asyncio.sleep(0)
+    commit.set()
+    await tasks
+    assert order == ["poll"] * 100 + ["plan"]
+
+
+async def test_a_poll_that_hangs_does_not_stop_the_rounds():
+    admission = AdmissionQueue()
+    with admission.track_delivery():
+        await asyncio.wait_for(admission.wait_for_deliveries(), 60)
+
+
 @pytest.mark.parametrize(
     ("index", "signal_number"),
     [(0, signal.SIGKILL), *itertools.product([1, -1], [signal.SIGKILL, signal.SIGSTOP])],

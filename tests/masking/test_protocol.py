@@ -266,3 +266,43 @@ def test_a_site_trusts_only_three_distinct_signed_keys_and_quorums_above_one():
             list_protected_tasks("test", replace(terms, key_holders=(first, second, holder)))
     with pytest.raises(VerificationError):
         list_protected_tasks("another federation", terms)
+
+
+def _change_claim(envelope, name, **changes):
+    claim = envelope.proof_claims[name]
+    changes = {field: change(getattr(claim, field)) for field, change in changes.items()}
+    return replace(envelope, proof_claims=envelope.proof_claims | {name: replace(claim, **changes)})
+
+
+@pytest.mark.parametrize("name", ["", "common"])
+def test_a_key_holder_names_exactly_the_faulty_sites_of_several_batches(name):
+    masked_round = create_round(site_count=140)
+    unreadable = {
+        "site-0": {"choices": lambda choices: choices[1:]},
+        "site-5": {"choices": lambda choices: b"\2" + choices[1:]},
+        "site-127": {"masked_opening": lambda opening: opening[1:]},
+        "site-128": {"opening_digests": lambda digests: digests[::-1]},
+        "site-130": {"challenge": lambda challenge: challenge[::-1]},
+    }
+    out_of_range = {
+        "site-6": {"exponent_limit": lambda limit: limit - 1},
+        "site-139": {"masked_opening": lambda opening: bytes(len(opening))},
+    }
+    for site_id, changes in (unreadable | out_of_range).items():
+        masked_round.envelopes[site_id][0] = _change_claim(
+            masked_round.envelopes[site_id][0], name, **changes
+        )
+    answer = masked_round.request_answer(0)
+    assert (set(answer.unreadable_sites), set(answer.out_of_range_sites)) == ({*unreadable}, {*out_of_range})
+    assert not answer.shares
+
+
+def test_answers_do_not_depend_on_the_batches_of_envelopes():
+    masked_round = create_round(site_count=140)
+    for envelopes in masked_round.envelopes.values():
+        masked_round.holders[0].add_envelopes([envelopes[0]] * 2)
+    payloads = [encode(masked_round.request_answer(index)) for index in (0, 1)]
+    release = combine_answers(masked_round.terms, payloads, ["common", "rare"])
+    for name in SEGMENTS:
+        unmasked = add_segments(masked_round.masked, name) - release.mask_sums[name]
+        assert np.array_equal(unmasked, add_segments(masked_round.residues, name))
