@@ -120,6 +120,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [manifest-header](manifest-header.md) | A manifest's header, and proofs |
 | | [partial-sums](partial-sums.md) | Updates on a majority, and partial sums |
 | | [many-sites-profile](many-sites-profile.md) | Where a round of 2,000 and 5,000 sites spends its time |
+| | [many-sites-after-the-seal](many-sites-after-the-seal.md) | Key holders, job processes and polls with thousands of sites |
 | | [worker-processes](worker-processes.md) | Worker processes and admission control |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
@@ -397,6 +398,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
 - [A birth on 1900-01-01 was the highest age](placeholder-birth.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
+- [Partial sums failed in every round without training](plan-hash-encoded-again.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)

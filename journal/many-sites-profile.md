@@ -2,7 +2,7 @@
 
 This continues [worker-processes](worker-processes.md). The goals are a p99 sync time of 5 s with 2,000 sites and 9 s with 5,000, 4 ms of CPU for each site, round and replica, and 4 GB.
 
-[where-the-time-goes](where-the-time-goes.md#2000-and-5000-emulated-sites) has the later runs, on separate machines.
+[where-the-time-goes](where-the-time-goes.md#2000-and-5000-emulated-sites) has the later runs, on separate machines, and [many-sites-after-the-seal](many-sites-after-the-seal.md) the later changes.
 
 ## 2,000 sites on one idle machine
 
