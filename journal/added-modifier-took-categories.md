@@ -10,8 +10,9 @@
 |---|---|
 | Read the event as `CULTURE//POSITIVE` if the schema lacks the longer code | It would change the features of stored models with both codes |
 | Defer every migration that adds a sibling of a code without a value | Each added diagnosis or drug would then replace the served model without a comparison |
-| Recognize a modifier: beside a result word, by a specimen's name, or by its letter case | Chosen. A false match defers the migration. A first rule matched a specimen within a name, as in `DEEP VENOUS THROMBOSIS`, and took the `F` of a sex for a result |
+| Recognize a modifier by a specimen's name, or by its letter case | Built in ebe6c5da and 262f49b0, and undone. Two retests found ordinary codes that it deferred, such as `DX//OPEN WOUND` and `DRUG//氯化钠10ml` |
+| Recognize one beside a laboratory's finding, such as `POSITIVE` | Chosen. It also defers a further category such as `EQUIVOCAL` |
 
-**What cannot be decided.** `A//B` beside `A//C` is the same schema whether `B` is a modifier or a category, and only the sites' events would show it. The manual has the rule.
+**Open.** `A//B` beside `A//C` is the same schema whether `B` is a modifier or a category, and only the sites' events would show it. `CULTURE//SPUTUM` beside `CULTURE//E COLI` is an expected failure.
 
 **Test.** `tests/admin/test_feature_changes.py`.

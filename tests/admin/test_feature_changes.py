@@ -8,7 +8,9 @@ from mtfed.data.rules.code_readings import CodeResolver
 from mtfed.data.rules.mapping import CodeMapping
 from mtfed.data.rules.records import DataRules
 from mtfed.protocol.definition import FeatureSpec
-from tests.support.open_bugs import check_setup
+from tests.support.open_bugs import check_setup, create_open_case
+
+_UNDETECTED = "only a finding such as POSITIVE shows that the added text is no further category"
 
 
 def test_a_code_extends_another_after_any_separator():
@@ -56,14 +58,17 @@ def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes
     ("code", "added", "expected"),
     [
         ("CULTURE//positive", "culture_left ear", True),
-        ("CULTURE//E COLI", "CULTURE//SPUTUM", True),
-        ("DIAGNOSIS//I50", "DIAGNOSIS//Primary", True),
+        create_open_case("CULTURE//E COLI", "CULTURE//SPUTUM", True, reason=_UNDETECTED),
+        create_open_case("DIAGNOSIS//I50", "DIAGNOSIS//Primary", True, reason=_UNDETECTED),
         ("CULTURE//POSITIVE", "CULTURE//NEGATIVE", False),
         ("CULTURE//E COLI", "CULTURE//S AUREUS", False),
         ("GENDER//F", "GENDER//U", False),
         ("DX//PNEUMONIA", "DX//DEEP VENOUS THROMBOSIS", False),
         ("DIAGNOSIS//肺炎", "DIAGNOSIS//高血压", False),
-        ("培养//大肠埃希菌", "培养//中段尿", True),
+        create_open_case("培养//大肠埃希菌", "培养//中段尿", True, reason=_UNDETECTED),
+        ("DRUG//阿司匹林", "DRUG//氯化钠10ml", False),
+        ("DX//PNEUMONIA", "DX//OPEN WOUND", False),
+        ("TRANSFUSION//PLATELETS", "TRANSFUSION//PLASMA", False),
         ("MEDICATION//Heparin", "MEDICATION//Aspirin", False),
     ],
 )

@@ -154,6 +154,18 @@ def test_a_factor_is_accepted_after_the_site_has_loaded_the_changed_source():
     }
 
 
+@pytest.mark.parametrize(("schema_mean", "site_means"), [(0.5, (0.5, 0.5)), (0, (0.01, -0.02))])
+def test_a_factor_that_restores_a_sites_own_mean_or_std_is_accepted(schema_mean, site_means):
+    """The schema's std is far above the site's."""
+    features = (FeatureSpec(code="LACTATE", mean=schema_mean, std=3),)
+    accepted = [SchemaMapping(features, [], {"LACTATE": (site_means[0], 0.7)})]
+    current = SchemaMapping(
+        features, create_lines("LACTATE,,LACTATE,0.25"), {"LACTATE": (site_means[1], 0.7)}
+    )
+    lines = select_accepted_lines(current, accepted, lambda _: site_means[1])
+    assert read_value(features, lines, "LACTATE", None) == 1
+
+
 @pytest.mark.parametrize(("site_std", "expected"), [(1.1, 8), (2.2, 4)])
 def test_the_std_shows_a_correction_of_a_code_with_the_mean_0(site_std, expected):
     current = SchemaMapping(CENTERED, create_lines("LACTATE,,LACTATE,2"), {"LACTATE": (0.1, site_std)})

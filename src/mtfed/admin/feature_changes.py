@@ -18,37 +18,19 @@ _CONVERSION_TOLERANCE = 0.01
 _FINDINGS = RESULT_WORDS.keys() - BOOLEAN_WORDS.keys() - {"none", "有", "无"}
 """Those of a laboratory. The other words are also categories of a sex, a drug or a habit."""
 _SEPARATOR = re.compile(r"[\s_/:]+")
-_SPECIMEN = re.compile(
-    r"(?:\w+\W+)?(?:blood|serum|plasma|arterial|venous|capillary|urine|csf|stool|fa?eces|sputum|saliva|bile"
-    r"|fluid|swab|wound|tissue|aspirate|lavage|washings?|marrow|culture)"
-    r"|(?:全|[静动]脉)?血[液清浆]?|(?:中段)?尿液?|痰液?|[粪大]便|脑脊液|\w*拭子",
-    re.IGNORECASE,
-)
 
 
 def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureSpec]) -> list[str]:
     """Return those of `added_codes` that can take events from `features`, because they end in a modifier.
 
-    That is a code of `features` with a suffix, after any separator, or a modifier beside a code's categories.
+    That is a code of `features` with a suffix, after any separator, or a modifier beside a code's findings.
     """
     keys = {normalize_spelling(feature.code) for feature in features}
-    categories: dict[str, list[str]] = {}
-    for feature in features:
-        base, _, text = feature.code.rpartition("//")
-        if base and feature.mean is None:
-            categories.setdefault(normalize_spelling(base), []).append(text)
-    has_results = {key: any(text.lower() in _FINDINGS for text in texts) for key, texts in categories.items()}
-    is_upper_case = {key: all(text == text.upper() for text in texts) for key, texts in categories.items()}
+    parts = (feature.code.rpartition("//") for feature in features if feature.mean is None)
+    finding_keys = {normalize_spelling(base) for base, _, text in parts if base and text.lower() in _FINDINGS}
 
     def is_modifier(base: str, text: str) -> bool:
-        """A derived schema has its categories in upper case, and its modifiers as the source spells them."""
-        if (key := normalize_spelling(base)) not in categories or text.lower() in RESULT_WORDS:
-            return False
-        return (
-            has_results[key]
-            or bool(_SPECIMEN.fullmatch(text))
-            or (is_upper_case[key] and text != text.upper())
-        )
+        return normalize_spelling(base) in finding_keys and text.lower() not in RESULT_WORDS
 
     return [
         code

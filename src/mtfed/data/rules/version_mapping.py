@@ -176,25 +176,31 @@ def _has_unexplained_change(
     """Whether the edit moves the site's mean, and neither to the schema's nor back to a recorded one.
 
     The first shows a correction, and the second that the source has changed its unit. For a mean near 0,
-    the std takes its role.
+    the std may show either.
     """
     for (spec, old_factor, old_offset), (_, factor, offset) in _iterate_changes(local_code, former, current):
-        if (value := estimate_mean(spec)) is None:
+        if (mean := estimate_mean(spec)) is None:
             continue
-        old_value, expected_values = (value - offset) / factor * old_factor + old_offset, [spec.mean or 0]
+        expected_means, expected_stds = [spec.mean or 0], [spec.std or 0]
         for item in accepted:
             if spec.code in item.site_scalings and _has_same_meaning(spec, item.find_spec(spec.code)):
-                expected_values += item.site_scalings[spec.code][0], item.initial_means.get(spec.code, 0)
+                expected_means += item.site_scalings[spec.code][0], item.initial_means.get(spec.code, 0)
+                expected_stds.append(item.site_scalings[spec.code][1])
                 break
+        is_explained = _is_explained(mean, (mean - offset) / factor * old_factor + old_offset, expected_means)
         scaling = current.site_scalings.get(spec.code)
         if scaling and spec.std and abs(spec.mean or 0) < _MINIMUM_MEAN_TO_STD * spec.std:
-            value, old_value, expected_values = scaling[1], scaling[1] * abs(old_factor / factor), [spec.std]
-        if not _is_similar_mean(value, old_value) and not any(
-            _is_similar_mean(value, expected) and not _is_similar_mean(old_value, expected)
-            for expected in expected_values
-        ):
+            is_explained |= _is_explained(scaling[1], scaling[1] * abs(old_factor / factor), expected_stds)
+        if not is_explained:
             return True
     return False
+
+
+def _is_explained(value: float, old_value: float, expected_values: Sequence[float]) -> bool:
+    return _is_similar_mean(value, old_value) or any(
+        _is_similar_mean(value, expected) and not _is_similar_mean(old_value, expected)
+        for expected in expected_values
+    )
 
 
 def _select_interim_lines(
