@@ -44,6 +44,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [series-curves](series-curves.md) | Fixed curves of each series, rates that follow the weights, and a U shape in the linear path |
 | | [residual-path](residual-path.md) | The parts of the gap to boosting, and a pooled linear correction of each head |
 | | [hashed-decay](hashed-decay.md) | Why "40m" missed targets with 240 sites: the block's decay, the input rate and the task weights |
+| | [rounds-to-target](rounds-to-target.md) | Why small tasks decline after their peak, and the attempts at eight rounds, none of which was kept |
 | | [bounded-ranges](bounded-ranges.md) | The size of the encoder's sum refuses no round |
 | | [sparse-input-layer](sparse-input-layer.md) | 50,000 codes, and a round at a large site |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
