@@ -12,7 +12,8 @@
 Refusing a change to a directory that is partitioned by its status, as for a partition by code, was rejected: appends and erasures work there. A
 rewritten file has the status as a column, which overrides its path.
 
-An independent test of the fix found that `deleted_at = 9999-12-31` and a decimal 0.00 counted as set. They no longer do, also in an import.
+An independent test of the fix found that `deleted_at = 9999-12-31` and a decimal 0.00 counted as set. They no longer do, also in an import. A second test found
+more such cells, so in another tool's file only a true value, a number or a plausible date retracts, and an unknown text is refused.
 
 **Cost.** A directory whose result times are text in another format is refused until the column is converted or ignored. No format changed.
 

@@ -10,7 +10,8 @@ direction, including one of two excluding statuses revived the row.
 **Fix.** All are stored, joined by `//` as another tool's are, and a rule applies to each part.
 
 **Wrong guesses,** which an independent test found. Any column could make a result preliminary, so an order in progress let a second result
-replace a final one. Now only the first column can, and not beside `final`. And a row with a changed second status no longer showed that an
+replace a final one. Now only the first column can, and not beside `final`. That missed `Corrected` in a second column or beside `Final result`, so
+a result's own words count in any column. And a row with a changed second status no longer showed that an
 export overlaps, so the first one after an upgrade stopped with a question. The overlap now compares only the first.
 
 **Cost.** A stored row with two statuses is replaced once when an export repeats it. Until then it has only one.

@@ -38,6 +38,11 @@ difference in small Polars queries for each predicate.
 
 **An independent test of the fix** found that overlapping daily files repeat an admission's row, which removed the stay's labels: it equals an ICU visit at the
 start of an ongoing stay. Only OMOP and FHIR store each encounter once, so elsewhere a second start at one time now counts only if it has its own end. It also found
-that the discharge of a same-day stay closed an admission of years before, because the ends of a time were paired before its starts. They now follow them.
+that the discharge of a same-day stay closed an admission of years before, because the ends of a time were paired before its starts. Pairing all of them
+after the starts then lost the labels of same-day transfers, as a second test found. The earlier stay's age and the next event now decide. That test
+also led to a stay of no length, as dates give it: the windows took a later stay's discharge for its own, so it now has no label.
+
+**Still ambiguous.** In a plain table, several stays that start on one day and overlap further ones can equal repeated rows. A random test found one such history of
+five stays, whose admission was then read a day late.
 
 **Tests.** `test_stays.py`, and those of stays in `test_standard_labels.py`.

@@ -36,6 +36,7 @@ from tests.data.standard_records import (
     run_command,
 )
 from tests.support.exports import create_concept, write_fhir_export, write_omop_export
+from tests.support.open_bugs import create_open_case
 
 LOCAL_SYSTEM = "http://hospital.example/codes"
 STAY_CODES = ["HOSPITAL_ADMISSION", "HOSPITAL_DISCHARGE"]
@@ -223,6 +224,20 @@ def test_a_changed_answer_applies_to_an_export_that_is_imported_as_newer(target)
         "data", "import", "--format", "omop", export, *options, "--output-directory", target.directory
     )
     assert list_codes(target) == STAY_CODES
+
+
+@pytest.mark.parametrize(
+    "status",
+    ["finished", create_open_case("in-progress", reason="a part's kind is decided only when it is exported")],
+)
+def test_a_stay_after_an_emergency_visit_that_ends_in_a_later_export_is_an_admission(target, status):
+    def create_parent(end, status):
+        return create_encounter("visit", ADMISSION - HOUR, end, status=status, **{"class": {"code": "EMER"}})
+
+    stay = create_encounter(partOf=create_reference("Encounter/visit"))
+    import_records(target, [create_parent(None, status), stay])
+    import_records(target, [create_parent(ADMISSION, "finished"), create_observation(time=DISCHARGE)])
+    assert "HOSPITAL_ADMISSION" in list_codes(target)
 
 
 def test_a_parent_that_a_search_names_is_no_error(target):

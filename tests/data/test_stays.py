@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from mtfed.data.labels.derived.stays import Slot, resolve_stays
 from mtfed.protocol.errors import ConfigurationError
 from tests.data.test_task_definitions import ADMISSION, DEATH, DISCHARGE, derive_rows, read_template
 
@@ -83,6 +84,27 @@ def test_the_end_of_an_instant_stay_closes_no_earlier_one(tmp_path, days, period
     assert derive_rows(tmp_path, read_template("mortality"), events) == expected
 
 
+@pytest.mark.parametrize(
+    ("periods", "death_day", "expected"),
+    [
+        ([(0, 5), (5, 5)], 5, [5]),
+        ([(0, 5), (5, 5), (40, 45)], 45, [5, 5]),
+        ([(0, 5), (5, 5), (5, 9)], 9, [9]),
+        ([(0, 5), (5,)], 8, [8]),
+        ([(0, 100), (100,)], 110, []),
+        ([(0, 200), (200, 400)], 400, [400]),
+        ([(0, 0), (20, 25)], 25, [5]),
+        ([(0, 0)], 50, []),
+    ],
+)
+def test_a_discharge_and_an_admission_at_one_time_give_the_true_length(
+    tmp_path, periods, death_day, expected
+):
+    events = list_boundaries(*([day * DAY for day in period] for period in periods))
+    rows = derive_rows(tmp_path, read_template("length_of_stay"), [*events, (death_day * DAY, DEATH)])
+    assert [days for *_, days in rows] == expected
+
+
 def test_a_repeated_discharge_at_a_transfer_changes_no_label(tmp_path):
     events = [*list_boundaries((0, 72), (72, 240)), (72, DISCHARGE)]
     assert derive_rows(tmp_path, read_template("length_of_stay"), events) == [(0, 24, 10)]
@@ -130,3 +152,28 @@ def test_a_registrys_later_death_does_not_extend_the_follow_up(tmp_path):
 def test_stays_need_three_predicates_with_codes(tmp_path, name, message):
     with pytest.raises(ConfigurationError, match=message):
         derive_rows(tmp_path, read_template("mortality").replace("end: discharge,", f"end: {name},"))
+
+
+@pytest.mark.parametrize("may_repeat_rows", [False, True])
+def test_complete_stays_with_only_dates_are_joined_like_their_intervals(may_repeat_rows):
+    generator, day_length = random.Random(0), 86_400_000_000
+    for _ in range(3000):
+        starts = sorted(generator.randrange(12) for _ in range(generator.randint(1, 5)))
+        if may_repeat_rows:  # Two starts of one day may then be one row.
+            starts = sorted(set(starts))
+        periods = [(start, start + generator.choice([0, 0, 1, 2, 5])) for start in starts]
+        expected = []
+        for start, end in periods:
+            if expected and start <= expected[-1][1]:
+                expected[-1] = (expected[-1][0], max(end, expected[-1][1]))
+            else:
+                expected.append((start, end))
+        ends = [end for _, end in periods]
+        slots = [
+            Slot(day * day_length, starts.count(day), ends.count(day), 0) for day in sorted({*starts, *ends})
+        ]
+        stays, _ = resolve_stays(slots, has_undated_death=False, may_repeat_rows=may_repeat_rows)
+        labelled = [
+            (stay.start // day_length, stay.end // day_length) for stay in stays if not stay.is_ambiguous
+        ]
+        assert labelled == [(start, end) for start, end in expected if start < end], periods

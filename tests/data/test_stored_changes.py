@@ -93,6 +93,21 @@ def test_an_order_in_progress_does_not_make_a_final_result_replaceable(tmp_path,
     assert sorted(read_events(tmp_path / "meds")["numeric_value"]) == [5, 12]
 
 
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("Final,Final", "Corrected,Final"),
+        ("Completed,Final", "Completed,Corrected"),
+        ("Active,Preliminary", "Completed,Final"),
+    ],
+)
+def test_any_status_column_may_state_a_results_version(tmp_path, first, second):
+    header = "subject_id,time,code,numeric_value,status,second_status"
+    for cells in (f"9,{first}", f"4,{second}"):
+        import_lines(tmp_path, [header, f"1,2024-03-02 10:15,K,{cells}"], "--changed-results", "add")
+    assert read_events(tmp_path / "meds")["numeric_value"].to_list() == [4]
+
+
 @pytest.mark.parametrize("stored_status", ["", "in progress"])
 def test_a_changed_second_status_does_not_hide_an_overlap(tmp_path, stored_status):
     header = "subject_id,time,code,numeric_value,status,order_status"

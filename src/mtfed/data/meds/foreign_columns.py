@@ -24,6 +24,7 @@ FACT_TYPES = {
     VERSIONS_COLUMN: VERSIONS_TYPE,
 }
 _MEDS_COLUMNS = ("unit", "text_value")
+_SET_PATTERN = r"(?i)^(?:true|t|yes|y|是|\x01|-?\d+(?:\.\d*)?|\d{4}-\d\d-\d\d.*)$"
 _TIME_FORMATS = ("%Y-%m-%d %H:%M:%S%.f", "%Y-%m-%d %H:%M")
 
 
@@ -74,9 +75,7 @@ class ForeignColumns:
         self, events: pl.DataFrame, rows: pl.DataFrame, convert_times: Callable[[pl.Series], pl.Series]
     ) -> pl.DataFrame:
         """Fill the facts of `events` from their `rows` in the file. Among result times, a DATE is 00:00."""
-        flags = [
-            select_retraction(pl.col(name).cast(pl.String).str.strip_chars()) for name in self._flag_names
-        ]
+        flags = [_read_flags(rows[name]) for name in self._flag_names]
         for fact, names in (("modifier", self._modifier_names), ("status", self._status_names)):
             if names:
                 parts = pl.concat_str(pl.col(names).cast(pl.String), separator="//", ignore_nulls=True)
@@ -84,7 +83,7 @@ class ForeignColumns:
                     events, **{fact: pl.lit(rows.select(parts.replace("", None)).to_series())}
                 )
         if flags:
-            retractions = pl.lit(rows.select(pl.coalesce(flags)).to_series())
+            retractions = pl.coalesce(map(pl.lit, flags))
             events = events.with_columns(status=pl.coalesce(retractions, pl.col("^status$")))
         if times := [rows[name] for name in self._time_names]:
             columns = (
@@ -116,6 +115,18 @@ class ForeignColumns:
                 f"convert it to a timestamp, or list it under ignored_columns in {RULES_FILE}"
             )
         return rows["time"].alias(texts.name)
+
+
+def _read_flags(cells: pl.Series) -> pl.Series:
+    """Return the status of each retracted row. No summary counts those, so an unknown text is refused."""
+    text = pl.first().cast(pl.String).str.strip_chars()
+    rows = cells.to_frame().select(status=select_retraction(text), is_set=text.str.contains(_SET_PATTERN))
+    if rows.filter(pl.col("status").is_not_null(), ~pl.col("is_set")).height:
+        raise DataError(
+            f"the events' column {cells.name} marks retracted rows, but has a cell that is no flag, number "
+            f"or date; convert it to a boolean, or list it under ignored_columns in {RULES_FILE}"
+        )
+    return rows["status"]
 
 
 def _may_have_times(data_type: pa.DataType) -> bool:

@@ -16,7 +16,10 @@ from mtfed.protocol.errors import DataError
 FALSE_CELLS = ["0", "0.0", "false", "f", "no", "n", "否"]
 
 _TIME_SUFFIX = re.compile(r"(?:date|time|日期|时间)+$")
-_UNSET_PATTERN = r"^0+(?:[.,]0*)?$|^(?:000[01]-|1753-01-01|1899-12-3|19[07]0-01-01|[2-9]9\d\d-)"
+_UNSET_PATTERN = (
+    r"^(?:0+(?:[.,]0*)?|\x00)$|^(?:0\d{3}|1[0-8]\d\d|19[0-6]\d|29\d\d|[3-9]\d{3})-\d\d-"
+    r"|^(?:1970|2099|2[1-8]\d\d)-(?:01-01|12-31)|^\d\d[./]\d\d[./](?:9999|2999|2099|1900)"
+)
 """Zero, and the placeholder dates of a column such as `deleted_at`."""
 _BOUNDS = r"^(?:[<>]=?|[≤≥])$"
 

@@ -33,12 +33,16 @@ _INCLUDED_PATTERN = (
 
 
 def is_correction_status(status: pl.Expr) -> pl.Expr:
-    return _states_version(status, r"\b(?:amended|corrected|appended|modified|edited)\b|^c$")
+    """A correction is final, so any column may state it in a result's words."""
+    is_stated = _split_words(status).str.contains(r"\b(?:amended|corrected|appended)\b").fill_null(False)
+    return is_stated | _states_version(status, r"\b(?:modified|edited)\b|^c$")
 
 
 def is_preliminary_status(status: pl.Expr) -> pl.Expr:
+    words = _split_words(status)
+    is_stated = words.str.contains(r"\bprelim(?:inary)?\b") & ~words.str.contains(r"\bfinal\b")
     pattern = r"\b(?:preliminary|prelim|partial|pending|provisional|in progress|in process)\b|^p$"
-    return _states_version(status, pattern)
+    return is_stated.fill_null(False) | _states_version(status, pattern)
 
 
 def select_first_status(status: pl.Expr) -> pl.Expr:
@@ -71,7 +75,9 @@ def _filter_distinct(statuses: pl.Series, condition: pl.Expr) -> pl.Series:
 
 def _states_version(status: pl.Expr, pattern: str) -> pl.Expr:
     """Only the first column counts, and not beside a final result: another may be that of the order."""
-    has_final_part = normalize_status(status).str.contains(rf"{STATUS_SEPARATOR}\W*(?:final|f\b)")
+    has_final_part = normalize_status(status).str.contains(
+        rf"{STATUS_SEPARATOR}\W*(?:final|verified|validated|f\b)"
+    )
     return (_split_words(select_first_status(status)).str.contains(pattern) & ~has_final_part).fill_null(
         False
     )

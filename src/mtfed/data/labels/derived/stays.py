@@ -1,5 +1,6 @@
 """Pairing a subject's admissions and discharges, for a definition's `stays`. Times are in microseconds."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -46,6 +47,8 @@ def resolve_stays(
     stays = _join_stays(_pair_boundaries(slots, may_repeat_rows=may_repeat_rows))
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
         death = _apply_death(stays, death)
+    for stay in stays:  # A window that starts after such a stay's admission would find another's discharge.
+        stay.is_ambiguous |= stay.has_start and stay.has_end and stay.start == stay.end
     if has_undated_death and stays and stays[-1].end != death:
         stays[-1].is_ambiguous = True
     return stays, death
@@ -69,11 +72,14 @@ def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[St
             count, is_first = count - 1, False
         return count
 
-    for time, start_count, end_count, _ in slots:
-        count = min(end_count, 1) if may_repeat_rows and start_count else end_count
-        # An end beside a start belongs to that start, so that a stay without a record of its end takes none.
-        if start_count and count and open_stays and time - open_stays[-1].start < _MINIMUM_JOINED_DURATION:
-            count += close_stays(time, 1) - 1
+    for slot, following in itertools.zip_longest(slots, slots[1:]):
+        time, start_count, count, _ = slot
+        if start_count and count:
+            is_continued = following is not None and following.end_count > following.start_count
+            if not open_stays or _is_transfer(open_stays[-1], slot, is_continued=is_continued):
+                count += close_stays(time, 1) - 1
+                if is_continued and may_repeat_rows and not open_stays:
+                    count = min(count, start_count - 1)
         added = [
             Stay(time, time, has_end=False, may_be_copy=may_repeat_rows and index < start_count - 1)
             for index in range(start_count)
@@ -83,6 +89,19 @@ def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[St
         if close_stays(time, count):
             stays.append(Stay(time, time, has_start=False))
     return [stay for stay in stays if stay.has_end or not stay.may_be_copy]
+
+
+def _is_transfer(earlier: Stay, slot: Slot, *, is_continued: bool) -> bool:
+    """Decide whether an end beside a start is that of `earlier`, and not that of a stay of no length.
+
+    With `is_continued`, the next slot has an end without a start.
+    """
+    duration = slot.time - earlier.start
+    if earlier.may_be_copy:
+        return False
+    if is_continued or slot.end_count > slot.start_count:
+        return duration <= _MAXIMUM_ENCLOSING_DURATION
+    return duration <= _MAXIMUM_OPEN_DURATION and not slot.death_count
 
 
 def _join_stays(parts: Sequence[Stay]) -> list[Stay]:

@@ -78,7 +78,8 @@ def describe_parent(encounter: resources.Encounter, subject: str) -> Parent:
     """A visit may become a stay until it has ended."""
     facts = describe_encounter(encounter, subject, None)
     is_visit = facts.kind in (codes.EMERGENCY, codes.OUTPATIENT) and not facts.unknown_kind
-    return Parent(subject, may_be_stay=facts.may_be_inpatient or not (is_visit and facts.end))
+    has_ended = bool(facts.end) or facts.status == "finished"
+    return Parent(subject, may_be_stay=facts.may_be_inpatient or not (is_visit and has_ended))
 
 
 def _find_class_kind(coding: resources.Coding) -> str | None:
