@@ -42,6 +42,9 @@ that the discharge of a same-day stay closed an admission of years before, becau
 after the starts then lost the labels of same-day transfers, as a second test found. The earlier stay's age and the next event now decide. That test
 also led to a stay of no length, as dates give it: the windows took a later stay's discharge for its own, so it now has no label.
 
+Its 1,500 random dated histories then gave no wrong or missing label from a table, overlapping files or OMOP, if stays are two days apart. At one day, 24 stays
+count as fatal because the death is in a same-day stay of the next date, which is within the template's stated 24 hours, as in 0.5.0.
+
 **Still ambiguous.** In a plain table, several stays that start on one day and overlap further ones can equal repeated rows. A random test found one such history of
 five stays, whose admission was then read a day late.
 

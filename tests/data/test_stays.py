@@ -91,17 +91,21 @@ def test_the_end_of_an_instant_stay_closes_no_earlier_one(tmp_path, days, period
         ([(0, 5), (5, 5), (40, 45)], 45, [5, 5]),
         ([(0, 5), (5, 5), (5, 9)], 9, [9]),
         ([(0, 5), (5,)], 8, [8]),
+        ([(0, 3), (3, 8), (8, 8)], 8, [8]),
         ([(0, 100), (100,)], 110, []),
         ([(0, 200), (200, 400)], 400, [400]),
         ([(0, 0), (20, 25)], 25, [5]),
         ([(0, 0)], 50, []),
     ],
 )
+@pytest.mark.parametrize("repetition_count", [1, 2])
 def test_a_discharge_and_an_admission_at_one_time_give_the_true_length(
-    tmp_path, periods, death_day, expected
+    tmp_path, periods, death_day, expected, repetition_count
 ):
     events = list_boundaries(*([day * DAY for day in period] for period in periods))
-    rows = derive_rows(tmp_path, read_template("length_of_stay"), [*events, (death_day * DAY, DEATH)])
+    rows = derive_rows(
+        tmp_path, read_template("length_of_stay"), [*events, (death_day * DAY, DEATH)] * repetition_count
+    )
     assert [days for *_, days in rows] == expected
 
 

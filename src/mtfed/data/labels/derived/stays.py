@@ -1,6 +1,7 @@
 """Pairing a subject's admissions and discharges, for a definition's `stays`. Times are in microseconds."""
 
 import itertools
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -44,6 +45,8 @@ def resolve_stays(
     slots: Sequence[Slot], *, has_undated_death: bool, may_repeat_rows: bool
 ) -> tuple[list[Stay], int | None]:
     """Return the stays in the sorted `slots` of one subject, and the time of its death."""
+    if may_repeat_rows:
+        slots = list(map(_remove_repetitions, slots))
     stays = _join_stays(_pair_boundaries(slots, may_repeat_rows=may_repeat_rows))
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
         death = _apply_death(stays, death)
@@ -52,6 +55,14 @@ def resolve_stays(
     if has_undated_death and stays and stays[-1].end != death:
         stays[-1].is_ambiguous = True
     return stays, death
+
+
+def _remove_repetitions(slot: Slot) -> Slot:
+    """Overlapping files repeat all rows of one time equally often."""
+    if not (slot.start_count and slot.end_count):
+        return slot
+    factor = math.gcd(slot.start_count, slot.end_count)
+    return slot._replace(start_count=slot.start_count // factor, end_count=slot.end_count // factor)
 
 
 def _pair_boundaries(slots: Sequence[Slot], *, may_repeat_rows: bool) -> list[Stay]:
