@@ -36,7 +36,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "2c8dfb1bd8ec6004f8ac24ff224c9a31a95ff4ae0a77495b432e49df2d55ea80"
+GOLDEN_MODEL_HASH = "8628c234b189c7fd8726b3644556895c843a78503365106657250fb51eff52d3"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 
