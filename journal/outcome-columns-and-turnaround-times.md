@@ -12,6 +12,9 @@ table has a result time. Asking about every column of such a table was rejected:
 
 **Wrong guess.** `TAT` counted as a delay in a wide table too, where it is a coagulation test. An independent test found that.
 
-**Cost.** Such a job stops once. An outcome under another name is still refused only if it is static and gives nearly all labels.
+**Undone for outcomes.** The question also stopped a wide table whose outcome column holds a task's labels, which is already kept out of the features: 11 cases of
+`tests/data/test_leakage.py` failed. The import cannot know that before the labels arrive. Those names are removed again, and the bug is open.
+
+**Cost.** A job with a turnaround time stops once. An outcome is still refused only if it is static and gives nearly all labels.
 
 **Tests.** Those of wide tables and turnaround times in `tests/data/test_standard_leaks.py`.

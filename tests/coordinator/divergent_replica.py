@@ -1,20 +1,29 @@
 """A build in which replica-3 computes another aggregate than its peers, up to version 16."""
 
+from contextvars import ContextVar
+
 from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.election import Election
-from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds import aggregator as aggregator_module
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
-    @wrap_attribute(Aggregator, "_compute_aggregate")
-    def compute_aggregate(original, aggregator, parent, plan, *arguments):
-        if aggregator._replicator._peers.name == "replica-3" and parent.record.version < 16:
+    is_divergent = ContextVar("is_divergent")
+
+    @wrap_attribute(aggregator_module.Aggregator, "_compute_aggregate")
+    async def compute_aggregate(original, aggregator, parent, *arguments):
+        is_divergent.set(aggregator._replicator._peers.name == "replica-3" and parent.record.version < 16)
+        return await original(aggregator, parent, *arguments)
+
+    @wrap_attribute(aggregator_module, "aggregate_round")
+    def aggregate_round(original, *, plan, **options):
+        if is_divergent.get():
             plan = replace(
                 plan, task_weights={task: index + 1 for index, task in enumerate(plan.task_weights)}
             )
-        return original(aggregator, parent, plan, *arguments)
+        return original(plan=plan, **options)
 
     @wrap_attribute(Election, "_write_heartbeat")
     async def write_heartbeat(original, election, conditions):

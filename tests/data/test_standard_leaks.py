@@ -87,6 +87,7 @@ def test_a_member_of_a_panel_is_known_when_the_report_is_issued(target, is_in_re
     assert target.list_known_times("LOINC//634-6") == [DISCHARGE]
 
 
+@mark_open_bug("a wide table without a later time has no evidence that a column is an outcome")
 @pytest.mark.parametrize("name", ["died", "In-hospital_death", "mortality_30d", "Readmitted", "ICU LOS"])
 def test_an_outcome_column_of_a_wide_table_is_not_known_at_the_admission(target, name):
     rows = "".join(f"{index},{ADMISSION},{70 + index},{index % 2}\n" for index in range(40))

@@ -109,6 +109,8 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     assert sum(bool(update.step_scales) for update in updates) == 2  # A validation round spends nothing.
     for update, task in itertools.product(updates, TASKS):
         residues = np.frombuffer(update.segments[task], FIXED_POINT_TYPE)
+        if update.step_scales:  # Round 1 has no linear path, whose lanes precede the statistics.
+            residues = residues[-len(updates[0].segments[task]) // FIXED_POINT_TYPE.itemsize :]
         terms = decode_statistics(residues, EMBEDDING_SIZE + 1 if update.step_scales else None)
         assert not flatten_statistics(terms["validation"]).any()
     assert not (await get_budget_status(site)).has_uncovered_releases

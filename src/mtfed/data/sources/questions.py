@@ -40,8 +40,6 @@ _SERIAL_NAME = re.compile(r"(?:id|seq|seqnum|sequence|code|line)$")
 _OFFSET_NAME = re.compile(r"offset|time|hours?$|minutes?$|days?$")
 _DISCHARGE_NAME = re.compile(
     r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|^los(?:days|hours)?$|lengthofstay|出院|离院"
-    r"|^(?:is|has|patient|pt|in)?(?:hosp(?:ital)?|icu)?(?:died|dead(?!space)|deceased|alive|surviv)"
-    r"|(?<!meds)death|mortality|outcome|readmi|^(?:hosp(?:ital)?|icu|total)los(?:days|hours)?$|死亡|转归|住院天数"
 )
 _DELAY_NAME = re.compile(
     r"turnaround|timetoresult|timetoreport|(?:result|report|lab)(?:ing)?(?:delay|lag|latency)|周转时间"
