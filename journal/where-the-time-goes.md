@@ -238,6 +238,7 @@ So the key holders' envelopes, which share the replicas' links with the uploads,
 
 The question for separate machines: the fixes changed when a round is sealed, which sites it awaits, and what the heads' sums contain. Did they lengthen the round of 240 real "40m" sites, and which phase is now furthest from its limit?
 One machine has cores for 24 such sites, whose round has no tail. The smallest cluster has a core for each site and three replicas, and 13 rounds answer it.
+The round took 6.8 s, and the [next section](#240-sites) has its phases.
 
 ## After the work on speed
 
@@ -248,3 +249,87 @@ The questions for separate machines:
 3. What is the sync time of 2,000 and 5,000 emulated sites without the load generator on the replicas' cores, in alternation with 0.5.0? This needs 13 machines.
 
 Four more machines score the versions meanwhile, which takes 30 CPU-seconds for each.
+Two cohorts then needed 27 and 32 versions, which raised a fourth question: is that the cohort or a regression? Release 0.5.0 ran on both for that.
+
+### 240 sites
+
+**Every goal was missed.** A round is up to 13% shorter than that of 0.5.0, but **the time to target is longer on three of five cohorts**, because the model learns less in each round. All runs had AMD EPYC Zen 4 cores with VNNI, at 88 GFLOP/s in the median. "After" is bd2fd34a.
+The machines of the first three cohorts ran the two commits in turn. One of them had 18 to 90 GFLOP/s, and held the last site of most rounds of `default` 601 in both.
+
+| One run each | Time to target (version): 0.5.0 | After | Median of the first 12 rounds: 0.5.0 | After | Its limit (calculated) | Mean margin at version 20: 0.5.0 | After |
+|---|---|---|---|---|---|---|---|
+| `hospital` 602 | 80 s (12) | 58 s (10) | 6.5 s | 5.6 s | 3.5 s | .029 | .027 |
+| `default` 601 | 55 s (8) | 67 s (12) | 6.4 s | 5.6 s | 2.3 s | .015 | .016 |
+| `hospital-holdout` 603 | 71 s (10) | 72 s (10) | 7.3 s | 7.3 s | 3.4 s | .023 | .021 |
+| `default` 604 | | 46 s (9) | | 5.0 s | 2.3 s | | .017 |
+| `hospital` 605, on other machines each | 63 s (9) | 167 s (27) | 6.6 s | 6.2 s | 3.5 s | .027 | .020 |
+| `hospital-holdout` 606, likewise | 86 s (12) | 225 s (32) | 7.1 s | 6.5 s | 3.4 s | .025 | .022 |
+| `hospital` 602, with 2% loss and 40 ms more | | 121 s (18) | | 6.4 s | | | .025 |
+
+The limit is the step and the update at 120 kB/s, 0.3 s of training and 0.3 s to commit. The runs of 0.5.0 had 26 rounds, or 20 on the last two cohorts, so they lack the finishing rounds.
+
+| Seconds since the previous commit, on `hospital` 602: half / 90% / the last | 0.5.0 | f8a8f8d4, on other machines | After | `hospital-holdout` 603, after | 10 million stays, after |
+|---|---|---|---|---|---|
+| Step downloaded | 1.1 / 1.2 / 1.3 | 1.1 / 1.2 / 1.6 | 1.0 / 1.0 / 1.0 | 1.0 / 1.1 / 1.3 | 1.0 / 1.0 / 1.2 |
+| Step applied, and assignment read | 1.5 / 1.6 / 1.8 | 1.5 / 1.7 / 2.1 | 1.0 / 1.1 / 1.3 | 1.0 / 1.2 / 1.6 | 1.0 / 1.1 / 1.4 |
+| Trained | 2.5 / 3.2 / 4.8 | 2.5 / 3.3 / 4.5 | 1.9 / 2.6 / 3.8 | 1.9 / 2.6 / 5.4 | 13.6 / 17.0 / 21.3 |
+| Receipt received | 4.7 / 5.4 / 5.8 | 4.8 / 5.4 / 6.1 | 3.7 / 4.2 / 4.9 | 3.8 / 4.4 / 6.2 | 14.3 / 17.5 / 21.7 |
+| Committed | 6.5 | 6.8 | 5.6 | 7.3 | 22.5 |
+| Until the 90%, in %: computing / disk / sending / receiving | 28 / 0 / 21 / 11 | 27 / 0 / 21 / 11 | 31 / 1 / 20 / 12 | 28 / 0 / 20 / 12 | 63 / 0 / 3 / 3 |
+| Waiting for a reply / for other sites | 14 / 26 | 15 / 26 | 12 / 25 | 15 / 25 | 9 / 21 |
+
+So the bug fixes had not changed the phases. Each change's own gain is in [slow-link-critical-path](slow-link-critical-path.md), [planned-row-limits](planned-row-limits.md) and [stored-activations](stored-activations.md).
+
+What stands in the way:
+
+- **The tail took back part of the gain.** On the three paired cohorts, 90% of the sites have their receipt 0.7 to 1.2 s earlier, and the last one 0.3 to 0.9 s. A slow core no longer shrinks its work, so the tail is 0.6 to 1.8 s, against 0.4 to 1.4 s.
+  The last site had a slower machine on `default` 601, and more work in 9 of 12 rounds of `hospital-holdout` 603: 15,600 labels, and 4.0 to 5.2 s of training.
+- **A small task decides the number of rounds, and partly by chance.** On `hospital` 602, `septic_shock` was short until version 11 with 0.5.0, in no version from 10 on with the new code, and until version 17 in the new code's run with packet loss. It was last on `default` 601 and `hospital` 605 too.
+  `drug_reaction` stood .001 to .006 short on `hospital-holdout` 606 from version 13 until the finishing rounds. So a single run's number says little, but the mean margins below agree with it. [rounds-to-target](rounds-to-target.md) has the attempts.
+- **The last finishing round can cost a task most of its margin**: `septic_shock` ended only .0001 above its target on `default` 601, and .006 on `default` 604, where it had .010 or more before.
+
+### A regression against 0.5.0
+
+The mean margin is lower on four of the five cohorts that both ran: by .001 to .011 at version 8, and by .002 to .007 at version 20. Only `default` 601 is equal.
+
+| Mean margin on `hospital` 602, one run each | Version 7 | 8 | 10 | 13 |
+|---|---|---|---|---|
+| 0.5.0 | .015 | .018 | .024 | .028 |
+| f8a8f8d4: the bug fixes, before any work on speed | .001 | .010 | .017 | .022 |
+| After | .008 | .015 | .021 | .026 |
+| After, with packet loss | .006 | .012 | .019 | .023 |
+
+So the loss was there before the row limits, on this one cohort. The likeliest cause is the noise that the privacy fixes added, among others to the training heads' bias, but **it was not isolated**.
+`natural` and the acceptance benchmark [did not show it](quality-after-the-fixes-of-0.5.0.md). The next step is to bisect 811df008 to f8a8f8d4 on `hospital` 605, with the proxy of [rounds-to-target](rounds-to-target.md).
+
+### 10 million stays, on Zen 4
+
+One run of 32 rounds on `large` 1, which earlier work was tuned on, with the baseline [above](#10-million-stays). The table above has its phases. Release 0.5.0 was not run beside it, so **no gain is claimed**.
+The median round took 22.3 s, against a limit of about 6 s on these cores (calculated: 1.0 s down, 4.9 s of 8-bit products for the median site, and 0.3 s to commit). All tasks were at target from version 18, after 434 s; `peak_lactate` was last from version 8, the first scored.
+It was .018 below boosting at version 20, as on Zen 5 before, and not .059 as on Zen 3. No run was made on cores without VNNI.
+
+- The median site computes for 12.5 s, as its profile predicted. The round is the slowest site's, which takes 1.6 times that: slower cores, and tasks of few sites, whose samples are full.
+- The site of 950,000 stays took 36 and 37 s in two of the 32 rounds, for a reason that was not found.
+- With the two large matrices set to zero, the mean score falls by only .003 at version 10 and .006 at version 32. With 240 ordinary sites it falls by .022 to .042 at version 10, and by .025 to .042 with 0.5.0.
+
+### Emulated sites, on separate machines
+
+Three alternating runs of each, with the replicas 40 ms apart. The ranges are of rounds 2 to 5.
+
+| Seconds after the training | 2,000 sites: 0.5.0 | After | 5,000 sites: 0.5.0 | After |
+|---|---|---|---|---|
+| Receipt: half / last | 2.6-4.4 / 3.5-7.5 | 2.7-3.4 / 3.5-5.3 | 5.8-6.8 / 8.5-12.0 | 5.7-8.1 / 8.3-14.5 |
+| Seal to commit | 0.7-2.6 | 0.6-1.2 | 1.2-5.4 | 1.3-3.2 |
+| Version stored: half / last | 6.1-9.4 / 6.5-10.7 | 5.7-7.1 / 6.2-9.2 | 11.8-15.9 / 14.0-22.2 | 11.2-17.3 / 13.0-21.7 |
+| **p99 sync time** of each run, with round 6 | 7.6, 8.6, 9.9 | 7.6, 8.4, 7.2 | 16.9, 15.7, 16.0 | 15.6, 15.9, 17.9 |
+
+The ranges overlap, so **the gain [on one machine](many-sites-after-the-seal.md) does not show here**. With 5,000 sites, the uploads alone take 8 to 14 s of the goal's 12. Here the traffic also passes through tunnels on the replicas' cores.
+One round of each commit left out a few of 2,000 updates: 4 and 6.
+
+### Leads of an independent test of these changes
+
+It upgraded 0.5.0 in mid-cycle, killed and paused replicas during polls and prefixes, and found no bug. It read three possible ones, which nobody has reproduced:
+
+- The paths' mean input and residual gradient are in lanes now, which have no range proof. A faulty site's oversized values there would not suspend it.
+- A task of over 16 sites has fewer validation rows in training rounds than in others, under the same constant offsets.
+- A slow site that just meets the deadline could stretch every finishing round to it.
