@@ -177,6 +177,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
 - [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
+- [Billed diagnoses and late results of OMOP and FHIR were known too early](billed-records-known-too-early.md)
 - [`>999` beside the number 999 was a sentinel](bound-beside-its-number.md)
 - [`>999` was dropped as a sentinel](bound-taken-for-a-sentinel.md)
 - [Under a budget, another tool's 1 beside `None` was dropped](budget-dropped-a-scale-value.md)
@@ -217,13 +218,6 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
 - [Corrected data started no cycle (partly open)](corrected-data-started-no-cycle.md)
 - [A corrected OMOP or FHIR record kept its old events](corrected-records.md)
-- [OMOP appends lost stays and kept corrected rows](identifiers-judged-by-table.md)
-- [A complete nightly export stopped at a corrected daily result](daily-result-stopped-an-append.md)
-- [Billed diagnoses and late results of OMOP and FHIR were known too early](billed-records-known-too-early.md)
-- [An outcome column and a turnaround time were known at the row's time](outcome-columns-and-turnaround-times.md)
-- [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
-- [A later rule missed a row's second status column](second-status-column.md)
-- [What an undo, an append and an erasure left behind](leftovers-of-directory-changes.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [A correction deleted the result in another unit](correction-deleted-another-unit.md)
@@ -239,6 +233,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A cycle ran without the sites that were still downloading](cycle-without-a-downloading-site.md)
 - [A daily code at 00:00 UTC leaked its task's labels](daily-label-code-in-utc.md)
 - [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
+- [A complete nightly export stopped at a corrected daily result](daily-result-stopped-an-append.md)
 - [A dated correction missed a local midnight in a UTC column](dated-correction-in-a-utc-column.md)
 - [A dated label used an hour of later results in summer](dated-label-in-summer.md)
 - [A dated result replaced a timed one at 00:00](dated-result-replaced-a-midnight.md)
@@ -312,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
+- [OMOP appends lost stays and kept corrected rows](identifiers-judged-by-table.md)
 - [Nightly OMOP exports that were numbered from 1 deleted earlier nights](identifiers-numbered-from-1.md)
 - [The import ignored a column of text results, and merged two wide columns](ignored-text-and-repeated-columns.md)
 - [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
@@ -338,6 +334,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Data that arrives after the first cycle is learned less well](late-data-at-a-low-rate.md)
 - [A wrong key holder that always answered last was never noticed](late-wrong-key-holder.md)
 - [A leader that could not work kept its role](leader-that-cannot-work.md)
+- [What an undo, an append and an erasure left behind](leftovers-of-directory-changes.md)
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
@@ -385,6 +382,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
 - [The order of imports decided which version survived](order-of-imports.md)
+- [An outcome column and a turnaround time were known at the row's time](outcome-columns-and-turnaround-times.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
 - [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
@@ -454,7 +452,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
 - [A binary head stayed worse than a constant after a high learning rate](saturated-heads.md)
+- [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
+- [A later rule missed a row's second status column](second-status-column.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [A restore changed what a tag names, unnoticed](served-after-restore.md)
@@ -485,6 +485,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
 - [A slow disk at the leader delays every round](slow-disk-at-the-leader.md)
 - [Key holders on very slow links counted as lost](slow-key-holders.md)
+- [A slow site missed every finishing round](slow-site-missed-the-finishing.md)
 - [Haemoglobin in mmol/L passed for g/dL](small-unit-factor.md)
 - [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
 - [A list of invitations between two restores cost a site its key](spare-invitation-after-a-restore.md)
@@ -559,7 +560,6 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)
 - [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)
 - [`positive` was the quantity 1](words-read-as-quantities.md)
-- [A slow site missed every finishing round](slow-site-missed-the-finishing.md)
 - [A working site was left out of every round](working-site-starved.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)

@@ -1,5 +1,6 @@
 """A build in which replica-3 computes another aggregate than its peers, up to version 16."""
 
+import copy
 from contextvars import ContextVar
 
 from msgspec.structs import replace
@@ -18,12 +19,14 @@ def prepare_fork():
         return await original(aggregator, parent, *arguments)
 
     @wrap_attribute(aggregator_module, "aggregate_round")
-    def aggregate_round(original, *, plan, **options):
+    def aggregate_round(original, *, plan, early_sum, **options):
         if is_divergent.get():
             plan = replace(
                 plan, task_weights={task: index + 1 for index, task in enumerate(plan.task_weights)}
             )
-        return original(plan=plan, **options)
+            early_sum = copy.copy(early_sum)
+            early_sum.plan = plan
+        return original(plan=plan, early_sum=early_sum, **options)
 
     @wrap_attribute(Election, "_write_heartbeat")
     async def write_heartbeat(original, election, conditions):
