@@ -44,4 +44,8 @@ That is 13,600 s, so 32 cores need at least 7 minutes. The longest test takes 22
 | One fork server per worker | Not built. A cluster's two servers take 4.5 s of CPU time to import, about a tenth of the total (calculated), but they belong to one test's event loop |
 
 With these, `make test` took 13.5 minutes in one run, beside other work (load average 30 to 70).
+
+On a host that gave the machine about half of its CPU time, the longest tests reached the timeout of 600 s: all 24 workers began with a cluster, so a process got about a sixth of a core (calculated).
+The test of 200 rounds is as fast as in 0.5.0: 407 and 410 s, side by side under load. Now 16 workers run, and only 6 of them begin with the long tests. No timeout or workload changed.
+
 The fast tier is the 3,400 tests under 2 s without a cluster, which take 870 CPU seconds.

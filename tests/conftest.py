@@ -18,7 +18,7 @@ from tests.support.models import MIXED_TASKS, train_exports, write_mixed_cohort
 
 def pytest_xdist_auto_num_workers():
     """The spare CPUs are for the tests' clusters, whose timeouts assume that a process gets to run."""
-    return math.ceil(0.75 * count_usable_cpus())
+    return math.ceil(0.5 * count_usable_cpus())
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -11,5 +11,6 @@ def test_every_test_runs_once():
         assert sorted(distribute_tests(tests[:long_count], tests[long_count:], worker_count)) == tests
 
 
-def test_each_worker_starts_with_long_tests():
-    assert "".join(distribute_tests("ABCD", "abcdef", 3)) == "ADa" + "Bbc" + "Cdef"
+def test_a_third_of_the_workers_start_with_long_tests():
+    ordered = distribute_tests("ABC", "abcdefghijklmno", 6)
+    assert "".join(ordered) == "ACa" + "Bbc" + "def" + "ghi" + "jkl" + "mno"

@@ -6,6 +6,7 @@ fast, unless it starts a cluster. An outdated file only costs time.
 
 import itertools
 import json
+import math
 from collections import Counter
 from pathlib import Path
 
@@ -24,14 +25,17 @@ def get_function_id(node_id):
 
 
 def distribute_tests(long_tests, short_tests, worker_count):
-    """Return an order in which each worker starts with an equal share of `long_tests`.
+    """Return an order in which a third of the workers start with equal shares of `long_tests`.
 
     `--dist=worksteal` gives each worker a consecutive range, from whose end the idle workers steal.
+    Most long tests run a cluster of about five busy processes. If every worker started with one, the longest
+    tests would run in the minutes with the least CPU time for each process.
     """
+    long_worker_count = math.ceil(worker_count / 3)
     ordered, remaining, test_count = [], iter(short_tests), len(long_tests) + len(short_tests)
     for index in range(worker_count):
         range_size = (test_count - len(ordered)) // (worker_count - index)
-        share = long_tests[index::worker_count]
+        share = long_tests[index::long_worker_count] if index < long_worker_count else []
         ordered += [*share, *itertools.islice(remaining, max(0, range_size - len(share)))]
     return [*ordered, *remaining]
 
