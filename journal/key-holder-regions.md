@@ -28,7 +28,7 @@ refusals at no such cost, and key holders in different regions are also less lik
 | Health comes first | A key holder that is absent or has given a wrong answer is a likelier cause of a refusal than an outage |
 | A declared region comes before the link | Otherwise an alliance whose fast links are all in one region gains nothing from declaring. Only two answers are awaited, so one slow key holder costs no time. Two do, and the manual says so |
 | Of two regions, the larger gets two | Its loss ends the encoder's quorum anyway |
-| At most one is a site of the rarest task, if the links allow | The first placement by ID put two among the rare task's seven sites in a test of 12, and their absence refused the round in place of marking one head stale |
+| At most one is a site of the rarest task, if the links [allow](key-holders-followed-the-load.md) | The first placement by ID put two among the rare task's seven sites in a test of 12, and their absence refused the round in place of marking one head stale |
 | Without regions: the first, the last and the middle of the fast sites, by ID | No run of adjacent IDs that is shorter than half of them has two |
 
 The longest common prefix of two IDs was the other candidate for the default. It finds nothing in numbered IDs, whose ranges are

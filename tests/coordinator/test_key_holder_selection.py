@@ -309,3 +309,16 @@ def test_one_round_in_a_hundred_waits_for_a_key_holder_that_is_always_last(answe
             awaited_rounds.append(round_number)
         history.record_checked_answers(terms, set("abc" if is_awaited and answers_if_awaited else "ab"))
     assert awaited_rounds == [2, 102, 202]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_estimates_that_a_busy_replica_has_lowered_give_the_rarest_task_no_second_key_holder(seed):
+    generator = random.Random(seed)
+    sites = Sites({site_id: generator.randint(3000, 25_000) for site_id in "abcdefghijkl"})
+    rare_sites = generator.sample("abcdefghijkl", 7)
+    assert len(set(sites.select_names(rare_sites=rare_sites)).intersection(rare_sites)) <= 1
+
+
+def test_the_rarest_task_has_a_second_key_holder_rather_than_two_on_links_of_one_megabit():
+    sites = Sites(dict.fromkeys("abc", 50_000) | dict.fromkeys("defg", 1000))
+    assert len(set(sites.select_names(rare_sites="abc")).intersection("abc")) >= 2

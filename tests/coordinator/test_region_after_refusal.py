@@ -1,7 +1,5 @@
 """The key holders' regions after a round that was refused because two of them restarted."""
 
-import pytest
-
 from mtfed.coordinator.rounds.key_holders import KeyHolderHistory
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.masking import MaskingTerms
@@ -10,7 +8,6 @@ from tests.coordinator.test_key_holder_selection import Sites
 REGIONS = {f"site-{index}": region for index, region in enumerate(["east"] * 3 + ["west"] * 3 + ["north"])}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted key holder outranks its region")
 def test_restarted_key_holders_do_not_leave_two_in_one_region():
     sites, history = Sites(dict.fromkeys(REGIONS, 100_000)), KeyHolderHistory()
     holders = sites.select_holders(regions=REGIONS)

@@ -14,6 +14,8 @@ from mtfed.protocol.site_api import Phase
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+_SLOW_KILOBITS_PER_SECOND = 2048
+"""An answer takes 1.6 s at this rate. Higher estimates vary with the replicas' load as well as the link."""
 _SITES_PER_SCALE = 500
 
 
@@ -30,10 +32,10 @@ def select_key_holders(
 ) -> KeyHolders | None:
     """Return three running sites of `site_keys` with distinct valid keys, if there are that many.
 
-    They are healthy, then in different regions, then on fast links, then not both sites of a rarest task,
-    then far apart in the order of the site IDs, in which the sites of one region or hospital group are
-    usually adjacent. Of two regions the larger gets two key holders, because its loss ends the encoder's
-    quorum anyway.
+    They are healthy, then in different regions, then not suspected of one refusal, then not on slow links,
+    then not both sites of a rarest task, then on the fastest links, then far apart in the order of the site
+    IDs, in which the sites of one region or hospital group are usually adjacent. Of two regions the larger
+    gets two key holders, because its loss ends the encoder's quorum anyway.
 
     A site deletes a key once one round has named it and the next has not. So an offer must be from the last
     two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
@@ -45,6 +47,7 @@ def select_key_holders(
         for site_id, settings in site_settings.items()
         if settings.region is not None and site_id in site_keys
     }
+    scale = 1 + len(site_keys) // _SITES_PER_SCALE
     region_sizes = Counter(regions.values())
     task_sizes = Counter(task for tasks in site_tasks.values() for task in tasks)
     rarest_tasks = {task for task, size in task_sizes.items() if size == min(task_sizes.values())}
@@ -55,23 +58,27 @@ def select_key_holders(
         has_offer = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
         if has_offer and is_running(process, context):
             is_behind = process.phase is Phase.CATCHING_UP or process.phase.is_blocked
-            refusal_count = refusal_counts.get(process.site_id, 0)
-            health_groups[not is_responsive(process, context), refusal_count, is_behind].append(process)
+            # One refusal is usually a restart, which is no reason to give another region two key holders.
+            repeated_count = max(refusal_counts.get(process.site_id, 0) - 1, 0)
+            health_groups[not is_responsive(process, context), repeated_count, is_behind].append(process)
     holders: list[KeyHolder] = []
 
     def rank_process(process: ProcessRecord) -> tuple[float, ...]:
         """The rank depends on the `holders` so far."""
         index, region = site_indexes[process.site_id], regions.get(process.site_id)
         shares_region = region is not None and any(regions.get(item.site_id) == region for item in holders)
+        rate_class = _classify_rate(process.peak_kilobits_per_second, scale)
         return (
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
-            -_classify_rate(process.peak_kilobits_per_second, len(site_keys)),
+            refusal_counts.get(process.site_id, 0),
+            -min(rate_class, _classify_rate(scale * _SLOW_KILOBITS_PER_SECOND, scale)),
             sum(
                 task in site_tasks[process.site_id] and task in site_tasks[holder.site_id]
                 for task in rarest_tasks
                 for holder in holders
             ),
+            -rate_class,
             -min((abs(index - site_indexes[holder.site_id]) for holder in holders), default=0),
             index,
             process.first_seen_at,
@@ -88,12 +95,11 @@ def select_key_holders(
     return None
 
 
-def _classify_rate(kilobits_per_second: float, site_count: int) -> int:
+def _classify_rate(kilobits_per_second: float, scale: int) -> int:
     """Return the rate's class. A class spans a factor of two, or less in a large federation.
 
     A key holder downloads 4 kB for each site, and a busy replica brings all sites' estimates close together.
     """
-    scale = 1 + site_count // _SITES_PER_SCALE
     return math.floor(scale * math.log2(min(max(kilobits_per_second, 1), scale * _FAST_KILOBITS_PER_SECOND)))
 
 

@@ -116,7 +116,7 @@ class KeyHolderHistory:
             ]
 
     def count_refusals(self, round_number: int) -> Counter[str]:
-        """A wrong answer counts for more than any site's earlier refusals.
+        """A wrong answer counts for more than any site's earlier refusals, and for more than one.
 
         Later ones can outweigh it, so that no cluster keeps key holders that never answer.
         """
@@ -124,7 +124,7 @@ class KeyHolderHistory:
         counts, answers = self._count_suspects(round_number), self.list_wrong_answers(round_number)
         for site_id in _list_avoided_holders(answers):
             earlier_counts = self._count_suspects(answers[site_id].round_number)
-            counts[site_id] += 1 + max(earlier_counts.values(), default=0)
+            counts[site_id] += 1 + max([1, *earlier_counts.values()])
         return counts
 
     def _count_suspects(self, last_round: int) -> Counter[str]:
