@@ -5,7 +5,6 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from mtfed.model.encoders.device import get_cpu_fallback_reason
-from tests.support.open_bugs import create_open_case
 
 PRODUCTS = {"matmul", "__matmul__", "mm", "addmm", "linear"}
 
@@ -36,9 +35,7 @@ def is_gpu_name(value):
     return isinstance(value, str | torch.device) and str(value).startswith("cuda")
 
 
-@pytest.mark.parametrize(
-    "factor", [1, create_open_case(2, reason="the GPU's results are not compared with the CPU's")]
-)
+@pytest.mark.parametrize("factor", [1, 2])
 def test_a_gpu_is_selected_only_if_it_agrees_with_the_cpu(monkeypatch, factor):
     monkeypatch.setattr(torch.cuda, "is_available", lambda: True)
     with SimulatedGpu(factor):

@@ -32,14 +32,18 @@ def get_cpu_fallback_reason() -> str | None:
 
 def _check_device(name: str) -> torch.device:
     """Run kernels, because an allocation succeeds even on a GPU that the PyTorch build does not support."""
+    operand = torch.arange(64 * 64, device="cpu").remainder(7).view(64, 64).float() - 3
     try:
-        matrix = torch.ones(2, 2, device=name)
-        (matrix @ matrix).sum().item()
+        matrix = operand.to(name)
+        # The products are small integers, which every floating-point format of a kernel holds exactly.
+        is_correct = (matrix[:, :8] @ matrix[:8]).tolist() == (operand[:, :8] @ operand[:8]).tolist()
     except (RuntimeError, AssertionError, ImportError) as error:
         summary = str(error).strip().partition("\n")[0]
         raise ConfigurationError(
             f"device {name!r} is not available to PyTorch {torch.__version__}: {summary}"
         ) from error
+    if not is_correct:
+        raise ConfigurationError(f"device {name!r} and the CPU give different products of two matrices")
     return matrix.device
 
 
