@@ -304,6 +304,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
 - [A connection could stay with a replica's stopped server](handshake-across-a-restart.md)
 - [What a head was fitted to](head-fits.md)
+- [Errors that reached no log, metric or caller](hidden-errors.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
@@ -321,6 +322,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One mistyped cell let a nightly job drop the stored mapping](invalid-mapping-replaced-by-a-job.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
+- [The key holders followed the replicas' load](key-holders-followed-the-load.md)
 - [A partition of the peer ports was blamed on the key holders](key-holders-lost-in-a-partition.md)
 - [A killed first import could not be completed](killed-first-import.md)
 - [A known file did not complete its dated rows](known-file-completed-no-dated-row.md)

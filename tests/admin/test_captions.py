@@ -11,10 +11,8 @@ from tests.admin.federation import get_site_directories, write_federation
 from tests.cluster.test_idling import wait_until_idle
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
-from tests.support.open_bugs import mark_open_bug
 
 
-@mark_open_bug("the column of each task's subjects has the heading Labels")
 async def test_the_status_does_not_call_a_count_of_subjects_labels(start_cluster):
     output = await run_command("status", "--admin-directory", (await start_cluster()).admin_directory)
     (headings,) = (line.split() for line in output.splitlines() if re.search("Task .* Quorum", line))
@@ -22,7 +20,6 @@ async def test_the_status_does_not_call_a_count_of_subjects_labels(start_cluster
 
 
 @pytest.mark.browser
-@mark_open_bug("the dashboard shows the schedule of round_seconds also while the federation is idle")
 async def test_the_dashboard_of_an_idle_federation_promises_no_earlier_round(tmp_path, sites_directory):
     async def read_idle_text(page):
         text = await wait_for_text(page, "#round", "")

@@ -7,22 +7,19 @@ import pytest
 
 from mtfed.protocol import site_api
 from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import create_background_task
 from mtfed.storage.tls import create_client_context
-from tests.support.open_bugs import check_setup, mark_open_bug
+from tests.support.open_bugs import check_setup
 
 
-@mark_open_bug("cancel_tasks discards the exception of a task that has already failed")
 async def test_the_failure_of_a_background_task_is_logged(caplog):
     async def send_heartbeats():
         raise RuntimeError("the heartbeat has failed")
 
-    await asyncio.wait([task := asyncio.create_task(send_heartbeats())])
-    await cancel_tasks([task])
+    await asyncio.wait([create_background_task(send_heartbeats())])
     assert "the heartbeat has failed" in caplog.text
 
 
-@mark_open_bug("the error's arguments are not those of its constructor, and it has no __reduce__")
 @pytest.mark.parametrize(
     "error",
     [
@@ -40,7 +37,6 @@ def test_an_error_of_a_job_process_keeps_its_type_and_message(error):
     assert (type(received), str(received)) == (type(error), str(error))
 
 
-@mark_open_bug("a frontend's refusals are not sent to the process that has the metrics")
 async def test_a_refused_upload_is_counted_in_the_metrics(start_cluster):
     replica = (await start_cluster()).replicas["replica-1"]
 

@@ -159,7 +159,7 @@ def _print_tasks(status: ClusterStatus) -> None:
         ]
         for name, task in status.tasks.items()
     ]
-    print_table(["Task", "Type", "Sites", "Labels", "Updates", "Quorum", "Head"], rows)
+    print_table(["Task", "Type", "Sites", "Subjects", "Updates", "Quorum", "Head"], rows)
     _print_exclusions(status)
     for name, task in status.tasks.items():
         if task.state == "stale" or task.advice:

@@ -12,10 +12,18 @@ class MtfedError(Exception):
         """Escape the surrogates in a file name or a proxy's text that is not UTF-8, so that it encodes."""
         return str(self.args[-1] if self.args else "").encode(errors="backslashreplace").decode()
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickle without the constructor, whose parameters differ from `args` in most subclasses."""
+        return _restore_error, (type(self), self.args), self.__dict__
+
     @property
     def may_quote_data(self) -> bool:
         """Whether the message is only for the operator's terminal, or for the caller who sent the data."""
         return isinstance(self.__cause__, MtfedError) and self.__cause__.may_quote_data
+
+
+def _restore_error(error_type: type[MtfedError], arguments: tuple[object, ...]) -> MtfedError:
+    return error_type.__new__(error_type, *arguments)
 
 
 def describe_without_data(error: BaseException, advice: str = "") -> str:
@@ -44,7 +52,7 @@ class DataMismatchError(DataError):
     """A readable dataset does not fit the schema. `reason` may leave the site, as a decline code."""
 
     def __init__(self, reason: MismatchReason, message: str) -> None:
-        super().__init__(reason, message)  # Unpickling passes `args` to the constructor.
+        super().__init__(message)
         self.reason = reason
 
 
@@ -134,9 +142,6 @@ class RequestError(MtfedError):
     def __init__(self, code: ErrorCode, message: str) -> None:
         super().__init__(message)
         self.code = code
-
-    def __reduce__(self) -> tuple[object, ...]:
-        return type(self), (self.code, str(self))
 
 
 class RefusalReason(enum.StrEnum):

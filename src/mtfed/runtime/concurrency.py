@@ -1,12 +1,14 @@
 """Running, bounding and cancelling concurrent work."""
 
 import asyncio
+import logging
 import os
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar
 
 _CONCURRENT_CALL_COUNT = 8
+_logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 ResultT = TypeVar("ResultT")
@@ -20,6 +22,18 @@ def create_shared_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     """Start a task that can outlive its waiters. If none retrieves its exception, that is not logged."""
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
+
+
+def create_background_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Start a task whose result nobody awaits. Its exception is logged when it occurs."""
+
+    def log_exception(task: asyncio.Task[T]) -> None:
+        if not task.cancelled() and (error := task.exception()) is not None:
+            _logger.error("a background task has failed", exc_info=error)
+
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(log_exception)
     return task
 
 

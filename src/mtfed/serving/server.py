@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_background_task
 from mtfed.serving.application import ScoringService, is_loopback
 from mtfed.serving.models import ExportSource
 
@@ -71,7 +71,7 @@ async def run_server(source: ExportSource, listener: Listener) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     gc.freeze()  # A full collection of PyTorch's modules would delay a request by 100 ms.
     await runner.setup()
-    follower = asyncio.create_task(source.follow_changes())
+    follower = create_background_task(source.follow_changes())
     try:
         await web.TCPSite(runner, listener.host, listener.port, ssl_context=listener.context).start()
         _logger.info("listening", extra={"host": listener.host, "port": runner.addresses[0][1]})

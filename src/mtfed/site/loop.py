@@ -24,6 +24,7 @@ from mtfed.protocol.site_api import (
     PollResponse,
     RegisterTasksRequest,
 )
+from mtfed.runtime.concurrency import create_background_task
 from mtfed.runtime.progress import observe_progress
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient, connect_site
@@ -124,7 +125,7 @@ class _SiteLoop:
         self._load_retry_time = 0.0
 
     async def run_rounds(self) -> None:
-        monitor = asyncio.create_task(self._publish_blocking_error_periodically())
+        monitor = create_background_task(self._publish_blocking_error_periodically())
         try:
             while True:
                 try:

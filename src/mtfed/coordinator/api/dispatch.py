@@ -21,6 +21,7 @@ from mtfed.coordinator.api.frontend_messages import (
     MainMessage,
     Ping,
     Pong,
+    RequestRefused,
     SiteRequest,
     SiteResponse,
     Start,
@@ -122,6 +123,8 @@ class Frontends:
                 self._backlog_seconds[index] = message.backlog_seconds
             case DownloadEnded() if self._service:
                 self._service.count_download(message.sent_size)
+            case RequestRefused() if self._service:
+                self._service.outcomes.record_refusal(_get_route(message.path), message.refusal)
             case SiteRequest() if self._service:
                 connection = self._connections.setdefault((index, message.connection_id), Connection())
                 task = asyncio.create_task(
@@ -131,10 +134,14 @@ class Frontends:
                 task.add_done_callback(self._requests.discard)
 
 
+def _get_route(path: str) -> str:
+    return DOWNLOAD_PATH if DOWNLOAD_PATTERN.fullmatch(path) else path
+
+
 async def _answer_request(
     service: SiteService, channel: Channel, request: SiteRequest, connection: Connection
 ) -> None:
-    route = DOWNLOAD_PATH if DOWNLOAD_PATTERN.fullmatch(request.path) else request.path
+    route = _get_route(request.path)
     try:
         result = await service.handle_request(request, connection)
         if isinstance(result, PartialBody):
@@ -149,6 +156,7 @@ async def _answer_request(
         )
     except Exception:
         _logger.exception("cannot answer a request to %s", route)
+        service.outcomes.record_failure(route)
         response = SiteResponse(request.request_id, 500)
     else:
         service.outcomes.record_success(route)

@@ -31,6 +31,7 @@ from mtfed.coordinator.api.frontend_messages import (
     MainMessage,
     Ping,
     Pong,
+    RequestRefused,
     SiteKey,
     SiteRequest,
     SiteResponse,
@@ -45,7 +46,7 @@ from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.endpoint import CONTENT_TYPE, PROTOCOL_HEADER
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, CallerIdentity
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_background_task
 from mtfed.storage import tls
 
 _ACCEPT_RETRY_SECONDS = 0.1
@@ -124,7 +125,7 @@ class _Frontend(web.Server):
             _logger.warning("keeping the former certificate: %s", error)
         self._start = start
         if not self._tasks:
-            self._tasks = {asyncio.create_task(self._accept_connections(item)) for item in self._listeners}
+            self._tasks = {create_background_task(self._accept_connections(item)) for item in self._listeners}
 
     def stop_serving(self) -> set[asyncio.Task[None]]:
         """Return the cancelled tasks."""
@@ -191,14 +192,17 @@ class _Frontend(web.Server):
         if request.headers.get("Expect", "").lower() == "100-continue" and request.transport is not None:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         is_download = request.method == "GET" and DOWNLOAD_PATTERN.fullmatch(request.path) is not None
+        is_site_request = is_download or (request.method == "POST" and request.path in SITE_PATHS)
         try:
-            if is_download or (request.method == "POST" and request.path in SITE_PATHS):
+            if is_site_request:
                 response = await self._serve_site(request, is_download=is_download)
             else:
                 assert self._start is not None
                 response = await forward_request(self._session, self._start.internal_port, request)
         except serving.REFUSED_ERRORS as error:
-            response = serving.create_refusal(serving.describe_error(error))
+            response = serving.create_refusal(refusal := serving.describe_error(error))
+            if is_site_request:
+                self._send_message(RequestRefused(request.path, refusal))
         return await serving.send_response(request, response)
 
     async def _serve_site(self, request: web.BaseRequest, *, is_download: bool) -> web.StreamResponse:

@@ -6,7 +6,7 @@ from typing import get_args
 import msgspec
 
 from mtfed.protocol import site_api
-from mtfed.protocol.endpoint import Endpoint
+from mtfed.protocol.endpoint import Endpoint, ErrorResponse
 
 SITE_PATHS = frozenset(value.path for value in vars(site_api).values() if isinstance(value, Endpoint))
 DOWNLOAD_PATTERN = re.compile(
@@ -43,6 +43,13 @@ class ConnectionClosed(_Message, frozen=True):
 
 class DownloadEnded(_Message, frozen=True):
     sent_size: int
+
+
+class RequestRefused(_Message, frozen=True):
+    """A frontend has refused a request to the site API by itself."""
+
+    path: str
+    refusal: ErrorResponse
 
 
 class Pong(_Message, frozen=True):
@@ -82,5 +89,5 @@ class Stop(_Message, frozen=True):
     """Close all connections, and accept none until the next `Start`."""
 
 
-FrontendMessage = SiteRequest | ConnectionClosed | DownloadEnded | Pong
+FrontendMessage = SiteRequest | ConnectionClosed | DownloadEnded | RequestRefused | Pong
 MainMessage = SiteResponse | SiteKey | Start | Stop | Ping

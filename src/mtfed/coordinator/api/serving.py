@@ -81,6 +81,9 @@ class RequestOutcomes:
     def record_success(self, route: str) -> None:
         self._get_counter(route, "ok").inc()
 
+    def record_failure(self, route: str) -> None:
+        self._get_counter(route, "internal_error").inc()
+
     def record_refusal(self, route: str, refusal: ErrorResponse) -> bool:
         """Return whether to close the connection."""
         self._get_counter(route, refusal.code).inc()
@@ -100,6 +103,11 @@ def create_error_middleware(outcomes: RequestOutcomes) -> Middleware:
             response = create_refusal(refusal := describe_error(error))
             if outcomes.record_refusal(route, refusal):
                 response.force_close()
+        except web.HTTPException:
+            raise
+        except Exception:
+            outcomes.record_failure(route)
+            raise
         else:
             outcomes.record_success(route)
         return await send_response(request, response)

@@ -89,6 +89,14 @@ def _unpickle_value(view: memoryview) -> Any:
     return pickle.loads(parts[0], buffers=parts[1:])
 
 
+def _pickle_error(error: Exception) -> bytes:
+    """Every job needs an outcome, because its caller has no timeout."""
+    try:
+        return pickle.dumps((None, error))
+    except Exception:
+        return pickle.dumps((None, RuntimeError(repr(error))))
+
+
 def serve_jobs(connection: socket.socket) -> None:
     """Run the jobs of a `JobPool` until `connection` closes."""
     lock, executor = threading.Lock(), ThreadPoolExecutor(_THREAD_COUNT)
@@ -98,7 +106,7 @@ def serve_jobs(connection: socket.socket) -> None:
             function, arguments, has_context = _unpickle_value(memoryview(frame)[_ID_SIZE:])
             outcome = pickle.dumps((function(*arguments, context=context if has_context else None), None))
         except Exception as error:
-            outcome = pickle.dumps((None, error))
+            outcome = _pickle_error(error)
         with lock:
             write_frame(connection, frame[:_ID_SIZE] + outcome)
 

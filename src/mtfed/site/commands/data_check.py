@@ -42,7 +42,7 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         yield CheckResult("data", "failed", str(error), "correct the data, or data_directory in site.toml")
         return
     if data.label_counts:
-        counts = ", ".join(f"{task} ({count} labels)" for task, count in sorted(data.label_counts.items()))
+        counts = ", ".join(f"{task} ({count} subjects)" for task, count in sorted(data.label_counts.items()))
         yield CheckResult("data", "ok", f"trains {counts}")
     elif not data.admission.explanations:
         fix = f"add labels/<task>/ for one of {', '.join(federation.tasks)}, or review [policy] in site.toml"

@@ -11,7 +11,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_background_task
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
 from mtfed.site.records import AnswerRecord
@@ -39,7 +39,7 @@ class KeyHolding:
         """Serve the newest round that names this process. An earlier one has finished by then."""
         held_round = await self._rounds.get()
         while True:
-            task = asyncio.create_task(self._serve_round(held_round))
+            task = create_background_task(self._serve_round(held_round))
             try:
                 held_round = await self._rounds.get()
             finally:

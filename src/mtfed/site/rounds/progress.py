@@ -13,7 +13,7 @@ from typing import NoReturn
 from mtfed.protocol import site_api
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import FIRST_HEARTBEAT_SECONDS, HEARTBEAT_SECONDS, HeartbeatRequest, Phase
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_background_task
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import measure_cpu_seconds
 from mtfed.site.rounds.key_holding import KeyHolding
@@ -138,9 +138,9 @@ class PhaseTracker:
         key_holding = KeyHolding(client)
         client.create_key_offer, client.on_masking_terms = key_holding.create_offer, key_holding.accept_terms
         tasks = [
-            asyncio.create_task(key_holding.serve_rounds()),
-            asyncio.create_task(self._send_heartbeats(client)),
-            asyncio.create_task(client.fail_back_periodically()),
+            create_background_task(key_holding.serve_rounds()),
+            create_background_task(self._send_heartbeats(client)),
+            create_background_task(client.fail_back_periodically()),
         ]
         try:
             yield

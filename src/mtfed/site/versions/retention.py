@@ -12,7 +12,7 @@ from typing import get_args
 from mtfed.codec import hash_model, iterate_snapshot_parts
 from mtfed.protocol.errors import MtfedError, StorageError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_background_task
 from mtfed.site.client import SiteClient
 from mtfed.site.state import SiteState
 from mtfed.site.versions.catch_up import CatchUp
@@ -54,7 +54,9 @@ class VersionRetainer:
             if not (target.has_files() and self._store.get_model_path(retained.record).exists()):
                 self._installed = None
         if "installed" not in self._tasks or self._tasks["installed"].done():
-            self._tasks["installed"] = asyncio.create_task(_retry_operation(self._follow_installed_version))
+            self._tasks["installed"] = create_background_task(
+                _retry_operation(self._follow_installed_version)
+            )
 
     async def set_tags(self, epoch: int, versions: Mapping[str, int]) -> None:
         """Record the tags at once, so that a tag that has moved never exports its former version."""
@@ -70,7 +72,7 @@ class VersionRetainer:
                 _logger.warning("cannot record the tags until a later poll: %s", error)
                 return
             self._tags = tags
-            self._tasks["tagged"] = asyncio.create_task(
+            self._tasks["tagged"] = create_background_task(
                 _retry_operation(lambda: self._fetch_tagged_versions(tags))
             )
         else:

@@ -39,7 +39,8 @@ export function describeActivity(status) {
   if (siteCount < status.required_site_count) {
     return ["Waiting for sites", "warning", `${siteCount} of ${status.required_site_count} have registered a task.`];
   }
-  return [...activity, schedule];
+  const isIdle = status.seconds_to_next_round > 0 && settings.pace === "continuous";
+  return [...activity, isIdle ? "Idle: a round opens earlier at any change." : schedule];
 }
 
 function createStateBadges(status) {

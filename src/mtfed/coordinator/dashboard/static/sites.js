@@ -76,7 +76,7 @@ const SITE_COLUMNS = [
     sort: "round",
   },
   { heading: "Uplink", className: "number", getContent: formatUplink, sort: "uplink" },
-  { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), sort: "labels" },
+  { heading: "Subjects", className: "number", getContent: (site) => formatCount(countLabels(site)), sort: "labels" },
   { heading: "Tasks", className: "list", getContent: (site) => listTasks(site).join(", ") },
 ];
 
