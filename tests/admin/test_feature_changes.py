@@ -1,16 +1,24 @@
 """Which edits of features.csv give a model other inputs for the same events."""
 
+from datetime import datetime
+
+import polars as pl
 import pytest
 from msgspec import UNSET
 
-from mtfed.admin.feature_changes import is_unit_conversion, list_extending_codes, needs_other_values
-from mtfed.data.rules.code_readings import CodeResolver
+from mtfed.admin.changes import has_model_change
+from mtfed.admin.feature_changes import is_unit_conversion, needs_other_values
+from mtfed.codec import apply_step
+from mtfed.data.rules.codes import list_extending_codes
 from mtfed.data.rules.mapping import CodeMapping
-from mtfed.data.rules.records import DataRules
+from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.records import DataRules, MappingRecord
+from mtfed.data.schema import write_features
+from mtfed.model.definition import create_definition
+from mtfed.model.migration.planning import plan_migration
+from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import FeatureSpec
-from tests.support.open_bugs import check_setup, create_open_case
-
-_UNDETECTED = "only a finding such as POSITIVE shows that the added text is no further category"
+from mtfed.protocol.learning import TaskSettings
 
 
 def test_a_code_extends_another_after_any_separator():
@@ -43,34 +51,83 @@ def test_only_one_factor_between_two_stated_units_is_a_conversion(code, old, new
     assert is_unit_conversion(old, new) == (expected == "converted")
 
 
-@pytest.mark.parametrize("codes", [["CULTURE//POSITIVE", "CULTURE"], ["CULTURE//POSITIVE"]])
-def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(codes):
-    def find_index(features):
-        resolver = CodeResolver(DataRules(), CodeMapping.from_records(()), features, lambda _: False, {})
-        return resolver.resolve_code("CULTURE", None, "Urine", "//POSITIVE")[1]
+def migrate_features(directory, codes, *additions):
+    """Return the features of a federation of `codes`, and those after each migration of `additions`."""
+    path = directory / "features.csv"
+    configuration = FederationConfiguration(
+        name="test", features=path, tasks={"sepsis": TaskSettings(type="binary")}
+    )
+    write_features(path, [FeatureSpec(code=code) for code in codes])
+    definition, model = create_definition(configuration, federation_id="test", public_key=bytes(32))
+    schemas = [definition.features]
+    for added_codes in additions:
+        codes = [*codes, *added_codes]
+        write_features(path, [FeatureSpec(code=code) for code in codes])
+        planned = plan_migration(configuration, definition, model, specification_version=0)
+        model = apply_step(definition.layout, model, planned.step)
+        definition = definition.apply_specification(planned.migration.specification)
+        assert not has_model_change(configuration, definition)
+        schemas.append(definition.features)
+    return schemas
 
-    features, added = [FeatureSpec(code=code) for code in codes], FeatureSpec(code="CULTURE//Urine")
-    check_setup(find_index(features) == 0, "the event is not read as CULTURE//POSITIVE")
-    assert find_index([*features, added]) == 0 or list_extending_codes([added.code], features)
+
+def read_codes(features, code, modifier, text, mapping=()):
+    """Return the codes of `features` that one event gives."""
+    event = {"subject_id": 1, "time": datetime(2024, 1, 1, 9), "code": code, "batch": 1}
+    events = pl.DataFrame([event | {"modifier": modifier, "text_value": text}])
+    rules = ReadRules(DataRules(), CodeMapping.from_records(mapping), features)
+    return {features[index].code for index in normalize_events(events, rules)["code_index"].drop_nulls()}
 
 
 @pytest.mark.parametrize(
-    ("code", "added", "expected"),
+    ("codes", "added_codes"),
     [
-        ("CULTURE//positive", "culture_left ear", True),
-        create_open_case("CULTURE//E COLI", "CULTURE//SPUTUM", True, reason=_UNDETECTED),
-        create_open_case("DIAGNOSIS//I50", "DIAGNOSIS//Primary", True, reason=_UNDETECTED),
-        ("CULTURE//POSITIVE", "CULTURE//NEGATIVE", False),
-        ("CULTURE//E COLI", "CULTURE//S AUREUS", False),
-        ("GENDER//F", "GENDER//U", False),
-        ("DX//PNEUMONIA", "DX//DEEP VENOUS THROMBOSIS", False),
-        ("DIAGNOSIS//肺炎", "DIAGNOSIS//高血压", False),
-        create_open_case("培养//大肠埃希菌", "培养//中段尿", True, reason=_UNDETECTED),
-        ("DRUG//阿司匹林", "DRUG//氯化钠10ml", False),
-        ("DX//PNEUMONIA", "DX//OPEN WOUND", False),
-        ("TRANSFUSION//PLATELETS", "TRANSFUSION//PLASMA", False),
-        ("MEDICATION//Heparin", "MEDICATION//Aspirin", False),
+        (["CULTURE//POSITIVE", "CULTURE"], ["CULTURE//Urine"]),
+        (["CULTURE//POSITIVE"], ["CULTURE//Urine", "CULTURE//Urine//POSITIVE"]),
+        (["CULTURE//POSITIVE", "CULTURE//Urine"], ["culture_urine_positive"]),
     ],
 )
-def test_a_modifier_is_distinguished_from_another_category(code, added, expected):
-    assert list_extending_codes([added], [FeatureSpec(code=code)]) == [added] * expected
+def test_an_added_modifier_that_takes_the_events_of_a_category_is_detected(tmp_path, codes, added_codes):
+    old, new = migrate_features(tmp_path, codes, added_codes)
+    assert "CULTURE//POSITIVE" not in read_codes(new, "CULTURE", "Urine", "POSITIVE")
+    assert list_extending_codes(added_codes, old) == added_codes[-1:]
+
+
+@pytest.mark.parametrize(
+    ("code", "category", "added"),
+    [
+        ("CULTURE", "POSITIVE", "Urine"),
+        ("CULTURE", "positive", "left ear"),
+        ("CULTURE", "E COLI", "SPUTUM"),
+        ("CULTURE", "2+", "SPUTUM"),
+        ("DIAGNOSIS", "I50", "Primary"),
+        ("DIAGNOSIS", "4280", "Primary"),
+        ("CULTURE", "POSITIVE", "NEGATIVE"),
+        ("CULTURE", "E COLI", "S AUREUS"),
+        ("GENDER", "F", "U"),
+        ("DX", "PNEUMONIA", "DEEP VENOUS THROMBOSIS"),
+        ("DIAGNOSIS", "肺炎", "高血压"),
+        ("培养", "大肠埃希菌", "中段尿"),
+        ("DRUG", "阿司匹林", "氯化钠10ml"),
+        ("DX", "PNEUMONIA", "OPEN WOUND"),
+        ("TRANSFUSION", "PLATELETS", "PLASMA"),
+        ("MEDICATION", "Heparin", "Aspirin"),
+    ],
+)
+def test_an_added_modifier_or_category_takes_no_events_from_a_category(tmp_path, code, category, added):
+    old_code, added_code = f"{code}//{category}", f"{code}//{added}"
+    schemas = migrate_features(tmp_path, [old_code], [added_code], ["AGE"])
+    assert not list_extending_codes([added_code], schemas[0])
+    assert all(old_code in read_codes(features, code, added, category) for features in schemas)
+
+
+def test_an_added_modifier_keeps_the_mapped_line_of_a_category(tmp_path):
+    mapping = [MappingRecord(local_code="CULTURE//E COLI", code="ORGANISM")]
+    old, new = migrate_features(tmp_path, ["ORGANISM"], ["CULTURE//SPUTUM"])
+    assert read_codes(old, "CULTURE", "SPUTUM", "E COLI", mapping) == {"ORGANISM"}
+    assert read_codes(new, "CULTURE", "SPUTUM", "E COLI", mapping) == {"ORGANISM", "CULTURE//SPUTUM"}
+
+
+def test_a_modifier_of_the_first_schema_takes_the_categories(tmp_path):
+    for features in migrate_features(tmp_path, ["CULTURE//E COLI", "CULTURE//SPUTUM"], ["AGE"]):
+        assert read_codes(features, "CULTURE", "SPUTUM", "E COLI") == {"CULTURE//SPUTUM"}

@@ -2,7 +2,8 @@
 
 from collections.abc import Mapping
 
-import msgspec
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from mtfed.data.schema import read_features
 from mtfed.protocol.configuration import FederationConfiguration
@@ -13,7 +14,7 @@ from mtfed.protocol.learning import TaskSettings
 
 def has_model_change(federation: FederationConfiguration, definition: Definition) -> bool:
     """Return whether `federation` has other features or another encoder than `definition`."""
-    features = tuple(msgspec.structs.replace(item, is_optional=msgspec.UNSET) for item in definition.features)
+    features = tuple(replace(item, is_optional=UNSET, keeps_categories=UNSET) for item in definition.features)
     version = federation.model.version if definition.encoder in BUILTIN_ENCODERS else None
     return (
         read_features(federation.features) != features

@@ -4,41 +4,14 @@ A comparison of two models' outputs starts from feature rows, so it cannot detec
 """
 
 import math
-import re
-from collections.abc import Iterable, Sequence
 
 from mtfed.data.rules.mapping import MappingRule
-from mtfed.data.rules.result_words import BOOLEAN_WORDS, RESULT_WORDS, find_schema_words
+from mtfed.data.rules.result_words import find_schema_words
 from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
-from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 
 _CONVERSION_TOLERANCE = 0.01
 """The relative error of a ratio of a converted mean and std that have three significant digits."""
-_FINDINGS = RESULT_WORDS.keys() - BOOLEAN_WORDS.keys() - {"none", "有", "无"}
-"""Those of a laboratory. The other words are also categories of a sex, a drug or a habit."""
-_SEPARATOR = re.compile(r"[\s_/:]+")
-
-
-def list_extending_codes(added_codes: Iterable[str], features: Sequence[FeatureSpec]) -> list[str]:
-    """Return those of `added_codes` that can take events from `features`, because they end in a modifier.
-
-    That is a code of `features` with a suffix, after any separator, or a modifier beside a code's findings.
-    """
-    keys = {normalize_spelling(feature.code) for feature in features}
-    parts = (feature.code.rpartition("//") for feature in features if feature.mean is None)
-    finding_keys = {normalize_spelling(base) for base, _, text in parts if base and text.lower() in _FINDINGS}
-
-    def is_modifier(base: str, text: str) -> bool:
-        return normalize_spelling(base) in finding_keys and text.lower() not in RESULT_WORDS
-
-    return [
-        code
-        for code in added_codes
-        for key in [normalize_spelling(code)]
-        if any(character == " " and key[:index] in keys for index, character in enumerate(key))
-        or any(is_modifier(code[: match.start()], code[match.end() :]) for match in _SEPARATOR.finditer(code))
-    ]
 
 
 def needs_other_values(old: FeatureSpec, new: FeatureSpec) -> bool:

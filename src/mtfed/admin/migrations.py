@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.encoder_process import check_encoder_in_new_process
-from mtfed.admin.feature_changes import is_unit_conversion, list_extending_codes, needs_other_values
+from mtfed.admin.feature_changes import is_unit_conversion, needs_other_values
 from mtfed.codec.migration import defer_migration
+from mtfed.data.rules.codes import list_extending_codes
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names

@@ -26,6 +26,9 @@ class FeatureSpec(Struct, frozen=True, kw_only=True):
     """The unit of `mean` and `std`, if the schema states it."""
     is_optional: bool | UnsetType = UNSET
     """It is set for a code that a migration added. A site that lacks such a code still fits the schema."""
+    keeps_categories: bool | UnsetType = UNSET
+    """It is set for a code that a migration added and that extends no other. If it is `A//M`, a category `C`
+    of `A` with the modifier `M` stays `A//C` unless the schema has `A//M//C`."""
     kind: FeatureKind | UnsetType = UNSET
     """What a result means. Without it, the scaling and the unit decide."""
     is_static: bool | UnsetType = UNSET

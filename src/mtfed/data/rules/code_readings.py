@@ -118,6 +118,8 @@ class _Code(NamedTuple):
     key: str
     target_key: str
     """The spellings of the local code and of the mapped one."""
+    category_keys: set[str]
+    """Those of the codes whose categories its results can have."""
     stated: set[str]
     """The fields of the stated rules that list it."""
     rule: MappingRule
@@ -168,14 +170,14 @@ class CodeResolver:
         rule = line or MappingRule(code=mapping.get_mapped_code(name))
         lacks_line = not line and bool(mapping.rules) and mapping.needs_rule(name, unit)
         local_code, target, has_literal_times = name, rule.code, rule.has_verified_times
-        own_line, ignores_modifier = None, False
+        own_line, ignores_modifier, base_target = None, False, target
         for ending, is_optional in ((modifier and f"//{modifier}", True), (suffix, False)):
             if not ending:
                 continue
             if own_line := mapping.find_rule(local_code + ending, unit):
-                rule, target, lacks_line = own_line, own_line.code, False
+                rule, target, base_target, lacks_line = own_line, own_line.code, None, False
                 has_literal_times |= rule.has_verified_times
-            elif is_optional and not self._keeps_modifier(target, ending):
+            elif is_optional and not self._keeps_modifier(target, ending, suffix):
                 ignores_modifier = True
                 continue
             else:
@@ -190,7 +192,10 @@ class CodeResolver:
         target = None if is_label or self._is_ignored(name) else target
         index = self._matcher.find_index(target) if self._matcher and target else None
         spec = self._matcher.features[index] if self._matcher and index is not None else None
-        code = _Code(name, key, target_key, stated, rule, spec)
+        base_keys = (
+            [normalize_spelling(base_target)] if base_target and spec and spec.keeps_categories else []
+        )
+        code = _Code(name, key, target_key, {target_key, *base_keys}, stated, rule, spec)
         return (
             *CodeReading(target, index, own_line is not None, modifier if ignores_modifier else None),
             *_read_values(code, unit, lacks_line=lacks_line, keeps_zero=self._keeps_zero),
@@ -199,11 +204,15 @@ class CodeResolver:
             *self._read_texts(code),
         )
 
-    def _keeps_modifier(self, code: str | None, ending: str) -> bool:
+    def _keeps_modifier(self, code: str | None, ending: str, suffix: str | None) -> bool:
         """A new schema omits the usual specimen, because most sites do not state it."""
         if self._matcher is None:
             return ending != f"//{BLOOD}"
-        return code is not None and self._matcher.find_index(code + ending) is not None
+        if code is None or (index := self._matcher.find_index(code + ending)) is None:
+            return False
+        if suffix and self._matcher.features[index].keeps_categories:
+            return self._matcher.find_index(code + ending + suffix) is not None
+        return True
 
     def _find_stated_fields(self, codes: Iterable[str | None]) -> set[str]:
         """Return the fields that list one of `codes`. Of two opposite fields, the earlier code's prevails."""
@@ -271,8 +280,11 @@ class CodeResolver:
         kind = code.spec.kind if code.spec else None
         is_category = "category_codes" in code.stated or kind == "category"
         return TextReading(
-            has_categories=is_category or code.target_key in self._categorical or code.key in self._numeric,
-            has_numeric_categories=is_category or not self._numeric.isdisjoint((code.key, code.target_key)),
+            has_categories=is_category
+            or bool(code.category_keys & self._categorical)
+            or code.key in self._numeric,
+            has_numeric_categories=is_category
+            or not self._numeric.isdisjoint((code.key, *code.category_keys)),
             is_category=is_category,
             needs_result=kind == "measurement",
             drops_scores=kind == "measurement" if kind else code.target_key in self._scored,

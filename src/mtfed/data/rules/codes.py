@@ -18,6 +18,28 @@ def get_stated_unit(unit: str | None) -> str | None:
     return unit.strip() if unit and normalize_unit(unit) and not unit.startswith(CONVERTED_PREFIX) else None
 
 
+def list_extending_codes(added_codes: Sequence[str], features: Sequence[FeatureSpec]) -> list[str]:
+    """Return those of `added_codes` that can take events from `features`, because they have a modifier.
+
+    That is a code of `features` with a suffix, after any separator. Or it is `A//M//C` for a category `A//C`
+    of `features`, if `A//M` is added too. `A//M` alone takes none, because it gets `keeps_categories`.
+    """
+    keys = {tuple(normalize_spelling(feature.code).split(" ")) for feature in features}
+    added_keys = {code: tuple(normalize_spelling(code).split(" ")) for code in added_codes}
+    modified_keys = set(added_keys.values())
+    return [
+        code
+        for code, key in added_keys.items()
+        if any(
+            key[:end] in keys
+            or (
+                key[:end] in modified_keys and any(key[:start] + key[end:] in keys for start in range(1, end))
+            )
+            for end in range(1, len(key))
+        )
+    ]
+
+
 class CodeMatcher:
     """Finds the schema's index for a code.
 

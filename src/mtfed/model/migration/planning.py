@@ -1,12 +1,13 @@
 """Creating the migration from a running federation's model to that of an edited federation.toml."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from torch import Tensor
 
@@ -20,6 +21,7 @@ from mtfed.codec.migration import (
     iterate_tensors,
     mark_unmapped_entries,
 )
+from mtfed.data.rules.codes import list_extending_codes
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
@@ -36,7 +38,7 @@ from mtfed.model.migration.tensor_mappings import (
 from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 
 _REFERENCE_BATCH_COUNT = 4
@@ -138,11 +140,24 @@ def _create_target(configuration: FederationConfiguration, source: Definition) -
         format_version=source.format_version if is_same_encoder else DEFINITION_VERSION,
         stored_features=source.features,
     )
-    features = [replace(feature, is_optional=True) for feature in target.features]
-    for source_index, index in pair_codes(source.features, features).target_indexes.items():
-        features[index] = replace(features[index], is_optional=source.features[source_index].is_optional)
+    features = _mark_added_features(source.features, target.features)
     is_pretrained = source.is_pretrained if is_same_encoder else target.is_pretrained
-    return replace(target, features=tuple(features), is_pretrained=is_pretrained), initial_model.encoder
+    return replace(target, features=features, is_pretrained=is_pretrained), initial_model.encoder
+
+
+def _mark_added_features(
+    source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]
+) -> tuple[FeatureSpec, ...]:
+    """Return `target` with the fields that features.csv lacks. A retained code keeps those of `source`."""
+    retained = {index: source[old] for old, index in pair_codes(source, target).target_indexes.items()}
+    added_codes = [feature.code for index, feature in enumerate(target) if index not in retained]
+    extending_codes = set(list_extending_codes(added_codes, source))
+    return tuple(
+        replace(feature, is_optional=old.is_optional, keeps_categories=old.keeps_categories)
+        if (old := retained.get(index))
+        else replace(feature, is_optional=True, keeps_categories=feature.code not in extending_codes or UNSET)
+        for index, feature in enumerate(target)
+    )
 
 
 def _evaluate_source(
