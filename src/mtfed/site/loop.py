@@ -90,7 +90,7 @@ class _SiteLoop:
         self._masking_guard = MaskingGuard(state)
         self._ledger_file = LedgerFile(state.ledger_path)
         self._trainers = TrainerCache(state, self._ledger_file)
-        self._updated_admission: object = None
+        self._updated_admission: tuple[object, int] = (None, 0)
         """That of the last update with a receipt. Each load of the data gives a new one."""
         self._admission_tasks: set[str] = set()
         """The federation's tasks when the trainers' admission was decided. A failure can keep an old one."""
@@ -291,8 +291,9 @@ class _SiteLoop:
                 return
             if self._participation.acknowledged_round == assignment.round_number:
                 self._requests.record_update(trainer.data.admission, assignment.round_number)
-                if trainer.data.admission is not self._updated_admission:
-                    self._updated_admission = trainer.data.admission
+                admission, epoch = self._updated_admission
+                if admission is not trainer.data.admission or epoch != assignment.epoch:
+                    self._updated_admission = (trainer.data.admission, assignment.epoch)
                     await asyncio.to_thread(
                         record_first_update, self._state, assignment.epoch, assignment.base_version
                     )

@@ -41,13 +41,14 @@ class TrainedEdit(Struct, frozen=True, kw_only=True):
     """One local code's lines, with which the site trains although they may be meant for a later schema."""
 
     lines: tuple[MappingRecord, ...]
-    first_base: tuple[int, int] | None = None
-    """The epoch and the base version of the site's first update with them."""
+    first_bases: tuple[tuple[int, int], ...] = ()
+    """Each epoch, and the base version of the site's first update with them. A restore repeats versions."""
 
     def applies_to_version(self, manifest: Manifest) -> bool:
         trained_version = max((head.changed_version for head in manifest.heads.values()), default=0)
-        base = self.first_base
-        return base is not None and base[0] <= manifest.epoch and base[1] < trained_version
+        return any(
+            epoch <= manifest.epoch and version < trained_version for epoch, version in self.first_bases
+        )
 
 
 class AcceptedMapping(Struct, frozen=True, kw_only=True):
@@ -125,10 +126,13 @@ def record_accepted_mapping(
 
 
 def record_first_update(state: SiteState, epoch: int, base_version: int) -> None:
-    """Call it once the first update after `record_accepted_mapping` has a receipt."""
+    """Call it once the first update after `record_accepted_mapping`, or of an epoch, has a receipt."""
     if (stored := read_schema_history(state)) and stored.accepted:
         newest, *others = stored.accepted
-        edits = (replace(edit, first_base=edit.first_base or (epoch, base_version)) for edit in newest.edits)
+        edits = (
+            replace(edit, first_bases=tuple(sorted(({epoch: base_version} | dict(edit.first_bases)).items())))
+            for edit in newest.edits
+        )
         entry = replace(newest, edits=tuple(edits))
         _write_history(state, replace(stored, accepted=(entry, *others)), stored)
 
@@ -156,7 +160,7 @@ def _create_entry(
         trained = [
             edit
             for edit in previous.edits
-            if edit.first_base and normalize_spelling(edit.lines[0].local_code) == key
+            if edit.first_bases and normalize_spelling(edit.lines[0].local_code) == key
         ]
         edits += trained if trained and trained[-1].lines == lines else [*trained, TrainedEdit(lines=lines)]
         for spec in kept.list_specs(kept.get_lines(local_code)):  # Its scaling was not measured under `kept`.
