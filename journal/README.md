@@ -521,7 +521,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
 - [The test suite: two races, and 20 minutes](test-suite-time-and-races.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
+- [Time was quadratic in the outputs](time-quadratic-in-the-outputs.md)
 - [`rotate-token` voided invitations of its own directory](token-rotation-voided-own-invitations.md)
+- [After a restore, a version trained with a corrected factor was served with the former one](trained-edit-across-a-restore.md)
 - [The training head's bias left a site without noise](training-head-without-noise.md)
 - [Long transfers timed out and started again](transfers-started-again.md)
 - [The trial round let a failing site return, and kept a working one out](trial-round-misjudged.md)

@@ -2,10 +2,8 @@
 
 from mtfed.model.training.sampling import RowSampler
 from tests.learning.linear_sites import create_rows
-from tests.support.open_bugs import mark_open_bug
 
 
-@mark_open_bug("the sampler makes a pass over the rows for each pair of outputs")
 def test_twice_the_outputs_need_about_twice_the_passes_over_the_rows(monkeypatch):
     def count_pass(*arguments):
         pass_counts[-1] += 1

@@ -139,10 +139,18 @@ def update_heads(
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
     assumed_norm = get_state(plan).embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
-    parent = split_model(parent)
+    base = split_model(parent)
     return {
         output: _update_head(
-            layout, plan, parent, output, terms, pooled_mean, fractions[output], has_norm=has_norm
+            layout,
+            plan,
+            base,
+            output,
+            terms,
+            pooled_mean,
+            fractions[output],
+            task_heads=parent.heads,
+            has_norm=has_norm,
         )
         for output, terms in sums.items()
     }
@@ -210,6 +218,7 @@ def _update_head(
     pooled_mean: Doubles,
     delivered_fraction: float,
     *,
+    task_heads: Mapping[str, Vector],
     has_norm: bool,
 ) -> FreshHead:
     settings, subject_count = _get_settings(plan, output), max(float(terms["subject_count"]), 1)
@@ -224,7 +233,7 @@ def _update_head(
         else TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     )
     head: Vector | Doubles = get_head(layout, parent, output)
-    prior = create_prior(layout, plan, parent, output).scale_precision(
+    prior = create_prior(layout, plan, parent, task_heads, output).scale_precision(
         _compute_prior_weight(plan, get_task_name(output), subject_count / delivered_fraction)
     )
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))

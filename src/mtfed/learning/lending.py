@@ -7,12 +7,13 @@ itself.
 """
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from mtfed.codec import Model, get_training_head
-from mtfed.codec.outputs import join_heads
+from mtfed.codec.geometry import Vector
 from mtfed.learning.affinity import compute_direction, get_declared_affinity, select_lending_tasks
 from mtfed.learning.directive import get_directive, get_state
 from mtfed.learning.linear_algebra import invert_matrix, multiply_arrays
@@ -56,9 +57,14 @@ class Prior:
         ) / self.variance
 
 
-def create_prior(layout: Layout, plan: RoundPlan, base: Model, output: str) -> Prior:
-    """Return the prior of an output's weights, for embeddings with a mean norm of 1. `base` is by output."""
-    task, heads = get_task_name(output), join_heads(base.heads)
+def create_prior(
+    layout: Layout, plan: RoundPlan, base: Model, heads: Mapping[str, Vector], output: str
+) -> Prior:
+    """Return the prior of an output's weights, for embeddings with a mean norm of 1.
+
+    `base` is by output, and `heads` has its heads by task.
+    """
+    task = get_task_name(output)
     state, tasks, strength = get_state(plan), plan.settings.tasks, plan.settings.training.lending_strength
     lenders = tuple(
         name

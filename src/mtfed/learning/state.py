@@ -1,5 +1,6 @@
 """The learner's state, which each manifest passes to the next plan. It is not part of the model hash."""
 
+import functools
 import math
 from collections.abc import Mapping, Sequence
 from typing import Any, Final, Literal
@@ -226,7 +227,7 @@ class TaskValidation(Struct, frozen=True, kw_only=True):
     loss_check: LossCheck | None = None
 
 
-class LearnerState(Struct, frozen=True, kw_only=True):
+class LearnerState(Struct, frozen=True, kw_only=True, dict=True):
     """The fields that `Incumbent` also has describe the challenger, if there is one."""
 
     format_version: Literal[2] = STATE_VERSION
@@ -291,7 +292,7 @@ class LearnerState(Struct, frozen=True, kw_only=True):
             return False
         return self.is_migrating and cycle.outcome is None and cycle.comparison_round_count > 0
 
-    @property
+    @functools.cached_property
     def squared_errors(self) -> dict[str, float]:
         """By task, and by output."""
         records = dict(self.tasks)

@@ -1,6 +1,5 @@
 """The weights of a site's labelled rows, and the rows that it draws in a round."""
 
-import itertools
 import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -115,7 +114,7 @@ class RowSampler:
         task_subject_counts: Mapping[str, int] = {},
     ) -> None:
         self.dataset = dataset
-        self.index = index = dataset.subject_index
+        self.index = dataset.subject_index
         self._head_subject_limit = head_subject_limit
         self.classes = {
             task: classes for task in dataset.labels if (classes := list_label_classes(dataset, task))
@@ -132,13 +131,6 @@ class RowSampler:
         self.task_subject_counts = self.subject_counts | dict(task_subject_counts)
         """For an interval, those of its whole task. Unlike `subject_counts`, none follows the labels."""
         self._row_weights = {task: _weigh_subject_rows(counts) for task, counts in self.row_counts.items()}
-        self._weight_products: dict[tuple[str, str], float] = {}
-        """For two tasks, the sum over the rows of their weights' product."""
-        is_labelled = {task: ~np.isnan(dataset.labels[task]) for task in self.classes}
-        for first, second in itertools.combinations_with_replacement(self.classes, 2):
-            counts = index.count_rows(is_labelled[first] & is_labelled[second])
-            product = float(self._row_weights[first] * self._row_weights[second] @ counts)
-            self._weight_products[first, second] = self._weight_products[second, first] = product
 
     def count_weighted_rows(self, task: str, row_ratio: float) -> NDArray[np.float64]:
         """Return each subject's rows that count at the federation's `row_ratio`, or for 0 at the site's."""
@@ -224,12 +216,9 @@ class RowSampler:
             task: max(weight / total_weight, _MINIMUM_TASK_SHARE) for task, weight in loss_weights.items()
         }
         shares = {task: share / math.fsum(shares.values()) for task, share in shares.items()}
-        effective_row_count = 1 / math.fsum(
-            shares[first] * shares[second] * self._weight_products[first, second]
-            for first, second in itertools.product(shares, repeat=2)
-        )
-        batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
-        batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
+        maximum_batch_size = MAXIMUM_BATCH_FACTOR * minimum_batch_size
+        row_count = self._count_effective_rows(shares, limit=maximum_batch_size * step_count / EPOCH_COUNT)
+        batch_size = max(round(EPOCH_COUNT * row_count / step_count), minimum_batch_size)
         requirements = [
             (label_class, min(minimum_subject_count, label_class.subject_count))
             for task in (loss_weights if minimum_subject_count else ())
@@ -248,6 +237,20 @@ class RowSampler:
             steps=np.array_split(np.arange(len(sample.rows)), step_count),
             required_draw_count=max(required_draw_counts, default=0),
         )
+
+    def _count_effective_rows(self, shares: Mapping[str, float], *, limit: float) -> float:
+        """Return the inverse of the sum of the rows' squared weights, or `limit` if that is lower."""
+        # The triangle inequality bounds each subject's part, which saves a large site a pass over its rows.
+        norms = np.zeros(len(self.index))
+        for task, share in shares.items():
+            norms += share * self._row_weights[task] * np.sqrt(self.row_counts[task])
+        if np.square(norms).sum() * limit <= 1:
+            return limit
+        subjects = self.index.find_subjects(np.arange(self.dataset.row_count))
+        weights = np.zeros(self.dataset.row_count)
+        for task, share in shares.items():
+            weights += (share * self._row_weights[task])[subjects] * ~np.isnan(self.dataset.labels[task])
+        return min(1 / float(np.square(weights).sum()), limit)
 
     def _draw_sample(
         self,
