@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.masking import envelopes
 from mtfed.masking.shares import create_share
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.optimizer import LocalOptimizer
@@ -21,6 +22,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.updates.segments import UpdateCodec
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
+from tests.support.open_bugs import check_setup, mark_open_bug
 
 FAULTY_ID = "site-0"
 """The largest site."""
@@ -291,3 +293,31 @@ def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path, fac
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     federation.run_round()
     assert run_faulty_round(federation, FAULTY_ID, context=multiply_head_rate(factor))[1] == {FAULTY_ID}
+
+
+@mark_open_bug("a site compares only some fields of its statistics with their limits")
+@pytest.mark.parametrize("field", ["row_count", "clipped_sum"])
+def test_an_oversized_statistic_is_flagged(tmp_path, field):
+    def enlarge_field(_, result):
+        for terms in result.tasks.values():
+            terms[field] = 1000 * terms["subject_count"]
+        return result
+
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    federation.run_round()
+    assert run_faulty_round(federation, FAULTY_ID, transform_result=enlarge_field)[1] == {FAULTY_ID}
+
+
+@mark_open_bug("the key holders do not compare an envelope's encoder_weight with the plan")
+def test_an_oversized_encoder_weight_is_flagged(tmp_path):
+    seal_envelopes, weights = envelopes.seal_envelopes, []
+
+    def seal_faulty_envelopes(*arguments, encoder_weight, **options):
+        weights.append(encoder_weight)
+        return seal_envelopes(*arguments, encoder_weight=1000 * encoder_weight, **options)
+
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    context = functools.partial(mock.patch.object, envelopes, "seal_envelopes", seal_faulty_envelopes)
+    outcomes = [run_faulty_round(federation, FAULTY_ID, context=context) for _ in range(3)]
+    check_setup(weights, "the fault was not injected")
+    assert any(FAULTY_ID in named_sites for _, named_sites in outcomes)

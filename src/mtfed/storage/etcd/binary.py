@@ -17,7 +17,7 @@ So does the first prerelease of 3.7.0. After 3.7 etcd drops the files that `find
 _ADVICE = (
     "Replication needs etcd 3.5 from 3.5.30, 3.6 from 3.6.11, or 3.7 from 3.7.1."
     " Run `make setup` in the mtfed checkout,"
-    " `brew install etcd` (macOS), or unpack a release of the etcd project. Then put etcd on PATH,"
+    " or unpack a release of the etcd project. Then put etcd on PATH,"
     " or set MTFED_ETCD to its path."
 )
 
