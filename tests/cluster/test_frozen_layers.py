@@ -1,9 +1,10 @@
 """`mtfed admin revoke --forget` after a migration that has frozen trained layers."""
 
-import contextlib
-
+import numpy as np
+import pytest
 import torch
 
+from mtfed.admin.audit import audit_federation
 from mtfed.admin.export import export_version
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.export import load_export
@@ -12,10 +13,9 @@ from mtfed.protocol.errors import ConfigurationError
 from mtfed.simulation.members import SiteOptions
 from mtfed.site.configuration import Policy
 from tests.cluster import freezing_encoders
-from tests.cluster.test_challengers import TASKS, train_until_converged
+from tests.cluster.test_challengers import TASKS, train_until, train_until_converged
 from tests.cluster.test_migrations import apply_changes
 from tests.site.test_privacy import set_policy
-from tests.support.open_bugs import mark_open_bug
 
 TRAINABLE, FROZEN = (f"{freezing_encoders.__name__}:{name}" for name in ("Trainable", "FrozenInput"))
 
@@ -28,11 +28,10 @@ async def read_input_weights(cluster, version, directory):
         return encoder.module.input.weight.detach().flatten().clone()
 
 
-@mark_open_bug("the frozen values are constants of the specification, which a restart keeps")
+@pytest.mark.parametrize("encoders", [[FROZEN], [FROZEN, TRAINABLE]], ids=["frozen", "unfrozen"])
 async def test_forgetting_a_site_resets_a_layer_that_it_trained_before_it_was_frozen(
-    start_cluster, small_cohort, tmp_path
+    start_cluster, small_cohort, tmp_path, encoders
 ):
-    """A refusal of the migration or of the option is correct too."""
     model = ModelConfiguration(encoder=TRAINABLE)
     cluster = await start_cluster(minimum_site_count=2, tasks=TASKS, model=model, last_version=3)
     policy = Policy(permitted_encoder=TRAINABLE)
@@ -41,12 +40,30 @@ async def test_forgetting_a_site_resets_a_layer_that_it_trained_before_it_was_fr
     await cluster.wait_for_version(3)
     for site in cluster.sites.values():
         set_policy(site.state, permitted_encoder=(TRAINABLE, FROZEN))
-    with contextlib.suppress(ConfigurationError):
-        await apply_changes(cluster, model=ModelConfiguration(encoder=FROZEN))
-        await cluster.sites["c"].kill()
-        await cluster.admin.revoke_site("c", forgets=True)
+    await apply_changes(cluster, model=ModelConfiguration(encoder=FROZEN))
+    await cluster.wait_for_version(4)
+    for encoder in encoders[1:]:
+        await apply_changes(cluster, model=ModelConfiguration(encoder=encoder))
+        await cluster.wait_for_version(5)
+    await cluster.sites["c"].kill()
+    await cluster.admin.revoke_site("c", forgets=True)
+    if encoders[-1] == FROZEN:
         latest = await train_until_converged(cluster)
-        initial, trained, forgotten = [
-            await read_input_weights(cluster, version, tmp_path) for version in (0, 3, latest.version)
+        initial, trained, served, forgotten = [
+            await read_input_weights(cluster, version, tmp_path) for version in (0, 3, 6, latest.version)
         ]
-        assert (forgotten - initial).norm() < 0.1 * (trained - initial).norm()
+        assert (
+            torch.equal(forgotten, initial)
+            and torch.equal(served, trained)
+            and not torch.equal(trained, initial)
+        )
+    else:
+        await train_until(cluster, 7)
+        initial, challenger = (
+            await cluster.admin.fetch_model(0),
+            (await cluster.admin.fetch_model(6)).challenger,
+        )
+        assert np.array_equal(challenger.encoder, initial.encoder)
+        with pytest.raises(ConfigurationError, match="would freeze weights that have the influence"):
+            await apply_changes(cluster, model=ModelConfiguration(encoder=FROZEN))
+    assert (await audit_federation(cluster.admin)).violations == ()

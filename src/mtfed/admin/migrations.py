@@ -8,12 +8,15 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.encoder_process import check_encoder_in_new_process
 from mtfed.admin.feature_changes import is_unit_conversion, needs_other_values
 from mtfed.codec.migration import defer_migration
+from mtfed.codec.untrained import freezes_tensors
 from mtfed.data.rules.codes import list_extending_codes
+from mtfed.learning.state import read_state
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import Manifest
 
 
@@ -38,6 +41,17 @@ async def plan_model_change(
         specification_version=manifest.specification_version,
     )
     migration, target = planned.migration, planned.migration.specification
+    state = read_state(manifest)
+    # The forgetting could end before the migration, whose constants would then bring the influence back.
+    if (
+        state.cycle
+        and state.cycle.forgetting_count != state.forgotten_count
+        and freezes_tensors(planned.step)
+    ):
+        raise ConfigurationError(
+            "nothing was applied, because the change would freeze weights that have the influence of a site "
+            "that was revoked with --forget; repeat it once `mtfed status` no longer reports that influence"
+        )
     if target.encoder != definition.encoder:
         await asyncio.to_thread(check_encoder_in_new_process, definition.apply_specification(target))
     target_indexes = pair_codes(definition.features, target.features).target_indexes

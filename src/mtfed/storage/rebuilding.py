@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from mtfed import codec
 from mtfed.codec import Model
+from mtfed.codec.untrained import UntrainedWeights, freezes_tensors
 from mtfed.protocol.base import Digest, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
@@ -74,6 +75,23 @@ class Rebuilder:
 
     async def rebuild_initial_encoder(self, version: int) -> codec.Vector:
         """Return the encoder of version 0 after the migrations up to `version`. No update has affected it."""
+        return (await self._derive_untrained_weights(await self._read_migrations(version))).encoder
+
+    async def create_reset_step(self, specification_version: int) -> bytes | None:
+        """Return the migration that removes all updates from that specification's constants, if any has."""
+        steps = await self._read_migrations(specification_version)
+        if not any(map(freezes_tensors, steps)):
+            return None
+        return (await self._derive_untrained_weights(steps)).create_reset_step(specification_version)
+
+    async def _derive_untrained_weights(self, steps: Sequence[bytes]) -> UntrainedWeights:
+        weights = UntrainedWeights(self.definition.get_specification(), (await self.rebuild_model(0)).encoder)
+        for step in steps:
+            weights = await asyncio.to_thread(weights.apply_migration, step)
+        return weights
+
+    async def _read_migrations(self, version: int) -> list[bytes]:
+        """Return the steps of the migrations up to `version`, oldest first."""
         steps = []
         while version > 0:
             (record,) = await self.list_versions(version, 1)
@@ -81,10 +99,7 @@ class Rebuilder:
             if manifest.is_migration:
                 steps.append(await self.get_blob(get_step_key(record)))
             version = manifest.specification_version - manifest.is_migration
-        model = await self.rebuild_model(0)
-        for step in reversed(steps):
-            model = (await asyncio.to_thread(codec.apply_step, self.definition.layout, model, step)).trained
-        return model.encoder
+        return steps[::-1]
 
     async def iterate_versions(
         self, last_version: int, *, cached: RebuiltVersion | None = None

@@ -155,6 +155,8 @@ class RoundDriver:
         quorums = view.compute_next_quorums()
         await self._admission.wait_for_deliveries()
         base = await history.get_manifest(previous.latest)
+        if await self._migrator.reset_frozen_layers(previous, base, settings, conditions):
+            return
         _, refusal_reason = await history.describe_refusals(previous)
         self._holder_history.adopt_wrong_answers(previous.wrong_answers)
         self._holder_history.record_outcome(previous.round_number, refusal_reason)

@@ -21,14 +21,15 @@ from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
+from mtfed.learning.state import read_state
 from mtfed.protocol.admin_api import ApplyModelRequest
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.commands import CommandResult
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, UnavailableError
-from mtfed.protocol.manifest import RoundResult
+from mtfed.protocol.manifest import Manifest, RoundResult
 from mtfed.storage import records
-from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecord
+from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecord, SettingsRecord
 
 _READ_RETRY_SECONDS = 60.0
 """A read error can be transient, so a migration whose file exists is discarded only after this time."""
@@ -44,6 +45,8 @@ class Migrator:
     _aggregator: Aggregator
     _committer: RoundCommitter
     _read_failure_times: dict[BlobKey, float] = field(default_factory=dict)
+    _untrained_version: int = 0
+    """The last specification version whose constants were found to be free of updates."""
 
     async def schedule_migration(self, request: ApplyModelRequest) -> Change:
         """Store the migration, and return the change that replaces the settings and any pending migration."""
@@ -91,6 +94,37 @@ class Migrator:
             settings = replace(settings, has_discarded_migration=True)
             await view.commit_transaction(conditions=conditions, puts={SETTINGS_KEY: encode(settings)})
             return
+        await self._commit_version(previous, aggregate, settings, conditions)
+
+    async def reset_frozen_layers(
+        self, previous: RoundRecord, base: Manifest, settings: SettingsRecord, conditions: dict[str, int]
+    ) -> bool:
+        """Before a round that is to forget a site, commit a migration if the constants have been trained.
+
+        Return whether one was due, so that the round must not open. `base` is the latest version.
+        """
+        version = base.specification_version
+        if (
+            version in (0, self._untrained_version)
+            or settings.forgetting_count == read_state(base).forgotten_count
+        ):
+            return False
+        conditions = conditions | self._view.get_conditions(TRUST_KEY)
+        step = await self._history.create_rebuilder(thread_count=1).create_reset_step(version)
+        if step is None:
+            self._untrained_version = version
+            return False
+        await self._commit_version(previous, await self._create_version(previous, step), settings, conditions)
+        return True
+
+    async def _commit_version(
+        self,
+        previous: RoundRecord,
+        aggregate: Aggregate,
+        settings: SettingsRecord,
+        conditions: dict[str, int],
+    ) -> None:
+        """It writes `settings`, so that a concurrent command schedules no migration of the former version."""
         result, blobs = self._committer.prepare_version(
             RoundResult(round_number=aggregate.manifest.round_number), previous.latest, aggregate
         )
