@@ -209,6 +209,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
 - [Another tool's retractions and result times were ignored](columns-of-other-tools.md)
+- [A site's commands read its directory without its policy](commands-read-without-the-policy.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
 - [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)
@@ -274,6 +275,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A batch's journal kept an erased patient's identifier](erased-identifier-in-deleted-ids.md)
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
+- [An evaluation applied the class minimum to each output](evaluation-minimum-per-output.md)
 - [One evaluation stopped all training](evaluation-stopped-training.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
@@ -292,6 +294,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A first unit let a new mean and std into the served model](first-unit-hid-a-rescaling.md)
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
+- [`revoke --forget` kept the layers that a migration had frozen](forgetting-frozen-layers.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
 - [A briefly full disk halted a bare majority for good](full-disk-in-a-bare-majority.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
@@ -304,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
 - [A connection could stay with a replica's stopped server](handshake-across-a-restart.md)
 - [What a head was fitted to](head-fits.md)
+- [Held-out subjects changed what left a site (partly open)](held-out-subjects-affected-training.md)
 - [Errors that reached no log, metric or caller](hidden-errors.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
@@ -402,6 +406,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Partial sums failed in every round without training](plan-hash-encoded-again.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
+- [An enrollment replaced a lost policy by the default](policy-lost-with-its-copy.md)
 - [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
 - [A definition missed results, counted them twice, or compared two units](predicates-missed-results.md)
 - [Every user could read an adapted export](private-exports.md)
@@ -421,6 +426,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Referral hospitals and specialty sites withheld correct labels](referral-sites-withheld.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
+- [Under a budget, a refusal of the data is an exact test (open)](refusals-under-a-budget.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
 - [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)
@@ -451,6 +457,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A restore after 10 million rounds reused round numbers](round-numbers-of-a-long-epoch.md)
 - [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
+- [A running site stored an erased patient again](running-site-restored-erased-patient.md)
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
 - [A binary head stayed worse than a constant after a high learning rate](saturated-heads.md)
@@ -559,6 +566,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
 - [Two OMOP stays that started on one date were taken for one](visits-with-one-start.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
+- [A site trained on a withdrawn definition once the task had lost it](withdrawn-definition-trained.md)
 - [A site that withheld all of its tasks spent its budget in validation rounds](withholding-spent-the-budget.md)
 - [A withholding blocked the evidence that would end it](withholding-without-end.md)
 - [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)

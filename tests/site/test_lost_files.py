@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import encode
 from mtfed.protocol.configuration import format_toml
-from mtfed.protocol.errors import FormatError, StorageError
+from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError
 from mtfed.site.client import connect_site
 from mtfed.site.commands.data_check import check_data
 from mtfed.site.commands.enrollment import enroll_site
@@ -197,6 +197,18 @@ async def test_an_enrollment_after_the_loss_of_site_toml_keeps_the_policy(start_
     assert site.read_configuration().policy == Policy(**settings)
     await run_until_version(federation, site, 2)
     assert list((await federation.admin.get_manifest(2)).list_applied_tasks("alpha")) == ["sepsis"]
+
+
+async def test_an_enrollment_does_not_replace_a_lost_policy_by_the_default(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
+    site.configuration_path.unlink()
+    site.policy_copy_path.write_bytes(b"corrupt")
+    with pytest.raises(ConfigurationError, match="has lost its policy"):
+        await federation.enroll_site()
+    site.configuration_path.write_text('data_directory = "."\n[policy]\nallowed_tasks = ["sepsis"]\n')
+    await federation.enroll_site()
+    assert site.read_configuration().policy.allowed_tasks == ("sepsis",)
 
 
 async def test_an_enrollment_keeps_the_policy_that_site_check_has_read(start_federation):

@@ -1,4 +1,4 @@
-"""Every read of labels and of held-out subjects passes the site's policy. Unmarked cases are controls."""
+"""Every read of labels and of held-out subjects passes the site's policy."""
 
 import asyncio
 from datetime import timedelta
@@ -8,23 +8,26 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.admin.evaluation import evaluate_version, read_model_card
+from mtfed.data.labels.derived.records import read_derivation
 from mtfed.protocol.errors import DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.task_definitions.documents import hash_definition, read_definition
 from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.state import SiteState
-from mtfed.site.task_definitions import derive_site_labels, store_definition
+from mtfed.site.task_definitions import DerivationOutcome, derive_site_labels, store_definition
 from tests.data.samples import NOW, create_labels, write_meds, write_parquet
 from tests.data.test_task_definitions import TEMPLATES
 from tests.site.federation import TASKS, write_dataset
 from tests.site.test_export import wait_for_retention
 from tests.site.test_monitoring import END_TIME, write_admissions
-from tests.support.commands import invoke_command
-from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
+from tests.support.commands import invoke_command, invoke_successfully
+from tests.support.open_bugs import check_setup
 
 DAY, HELD_OUT_ID = timedelta(days=1), 100
 MORTALITY = read_definition(TEMPLATES / "mortality.yaml")
 BINARY = TaskSettings(type="binary")
+READMISSION = TaskSettings(type="time_to_event", horizons_days=(30,))
 
 
 def create_stay(subject_id, start, outcome="HOSPITAL_DISCHARGE"):
@@ -48,16 +51,38 @@ def derive_exclusions(directory, text, *, task=BINARY, is_accepted=True, is_defi
     return {name: reason for name, (reason, _) in outcome.exclusions.items()}
 
 
-@pytest.mark.parametrize(
-    "is_defined", [True, create_open_case(False, reason="a task without a definition is not checked")]
-)
+@pytest.mark.parametrize("is_defined", [True, False])
 def test_derived_labels_stay_excluded_after_the_site_withdraws_its_acceptance(tmp_path, is_defined):
     directory = write_stays(tmp_path / "meds", create_stay(60, NOW, "MEDS_DEATH"))
     check_setup(not derive_exclusions(directory, MORTALITY), "the accepted task is excluded")
     assert "task" in derive_exclusions(directory, MORTALITY, is_accepted=False, is_defined=is_defined)
 
 
-@mark_open_bug("the test for absent codes reads all splits")
+def test_accepted_and_locally_derived_labels_train_without_the_federations_definition(tmp_path):
+    accepted, local = (write_stays(tmp_path / name, create_stay(60, NOW, "MEDS_DEATH")) for name in "ab")
+    assert (
+        derive_exclusions(accepted, MORTALITY)
+        == derive_exclusions(accepted, MORTALITY, is_defined=False)
+        == {}
+    )
+    invoke_successfully("data", "label", local, f"task={TEMPLATES / 'mortality.yaml'}")
+    state, configuration = SiteState(tmp_path / "state"), SiteConfiguration(data_directory=local)
+    assert derive_site_labels(state, configuration, {"task": BINARY}) == DerivationOutcome()
+    (local / "labels/task/definition.json").write_text('{"author": "another tool"}')
+    assert derive_site_labels(state, configuration, {"task": BINARY}) == DerivationOutcome()
+
+
+def test_a_budget_isolates_the_subjects_of_locally_derived_labels(tmp_path):
+    directory = write_stays(tmp_path / "meds", [])
+    invoke_successfully("data", "label", directory, f"task={TEMPLATES / 'readmission.yaml'}")
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=3))
+    configuration = SiteConfiguration(data_directory=directory, policy=policy)
+    assert not derive_site_labels(
+        SiteState(tmp_path / "state"), configuration, {"task": READMISSION}
+    ).exclusions
+    assert read_derivation(directory, "task").isolates_subjects
+
+
 def test_a_held_out_death_does_not_change_the_registered_exclusions(tmp_path):
     first, second = (
         derive_exclusions(write_stays(tmp_path / outcome, create_stay(HELD_OUT_ID, NOW, outcome)), MORTALITY)
@@ -66,21 +91,18 @@ def test_a_held_out_death_does_not_change_the_registered_exclusions(tmp_path):
     assert first == second
 
 
-@mark_open_bug("the end of the data is taken from all splits")
 def test_a_held_out_stay_does_not_change_the_training_subjects_labels(tmp_path):
     template = read_definition(TEMPLATES / "readmission.yaml")
     labels = []
     for day_count in (0, 80):
         directory = write_stays(tmp_path / str(day_count), create_stay(HELD_OUT_ID, NOW + day_count * DAY))
-        derive_exclusions(directory, template, task=TaskSettings(type="time_to_event", horizons_days=(30,)))
+        derive_exclusions(directory, template, task=READMISSION)
         rows = pl.read_parquet(directory / "labels/task/*.parquet").filter(pl.col("subject_id") < 60)
         labels.append(sorted(rows.rows()))
     assert labels[0] == labels[1]
 
 
-@pytest.mark.parametrize(
-    "task", ["hiv", create_open_case("lactate", reason="the monitor reads without the site's ReadPolicy")]
-)
+@pytest.mark.parametrize("task", ["hiv", "lactate"])
 async def test_the_monitor_opens_no_labels_outside_of_the_allowed_tasks(start_federation, tmp_path, task):
     """`lactate` is also an event's code. Only a reader of the labels can find their contradiction."""
     write_admissions(directory := tmp_path / "alpha-data")
@@ -101,10 +123,7 @@ async def test_the_monitor_opens_no_labels_outside_of_the_allowed_tasks(start_fe
     assert f"labels/{task}" not in output
 
 
-@pytest.mark.parametrize(
-    ("rare_count", "expected"),
-    [(40, {1}), create_open_case(1, {0}, reason="the class minimum is tested for each output by itself")],
-)
+@pytest.mark.parametrize(("rare_count", "expected"), [(40, {1}), (1, {0})])
 async def test_an_evaluation_needs_the_minimum_in_the_rarest_class(
     start_federation, tmp_path, rare_count, expected
 ):

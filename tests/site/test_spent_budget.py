@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from mtfed.protocol import site_api
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.commands.status import get_site_status
@@ -96,6 +97,10 @@ async def test_a_budget_that_is_lost_with_site_toml_does_not_end_silently(start_
     await run_until_version(federation, site, 2)
     shutil.rmtree(site.directory) if lost_part == "directory" else site.configuration_path.unlink()
     site.policy_copy_path.unlink(missing_ok=True)
+    if lost_part == "configuration":
+        with pytest.raises(ConfigurationError, match="has lost its policy"):
+            await federation.enroll_site()
+        site.configuration_path.write_text('data_directory = "."\n')
     await federation.enroll_site()
     write_labels(federation.directory / "alpha-data", "sepsis", 250)
     federation.proxy.exchanges.clear()

@@ -17,6 +17,7 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.base import Name
 from mtfed.protocol.errors import ConfigurationError, DataError, MtfedError
 from mtfed.protocol.task_definitions.documents import read_definition
@@ -39,19 +40,22 @@ def label_events(
         bool,
         typer.Option("--isolate-subjects", help="Derive them as a site with a privacy budget does."),
     ] = False,
+    isolate_held_out: Annotated[
+        bool,
+        typer.Option("--isolate-held-out", help="Derive them as a site that allows no evaluation does."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Derive labels from task definitions. Each later import keeps them current."""
     from mtfed.data.labels.derived.derivation import derive_labels, refresh_labels
 
     texts = dict(map(_read_argument, definitions or []))
+    policy = ReadPolicy(isolates_subjects=isolate_subjects, isolates_held_out=isolate_held_out)
     with show_progress() as report_progress:
         results = (
-            derive_labels(
-                directory, texts, isolates_subjects=isolate_subjects, report_progress=report_progress
-            )
+            derive_labels(directory, texts, policy=policy, report_progress=report_progress)
             if texts
-            else refresh_labels(directory, report_progress, isolates_subjects=isolate_subjects)
+            else refresh_labels(directory, report_progress, policy=policy)
         )
     if not results:
         raise DataError(f"{directory} has no derived labels yet; pass a definition's file")
@@ -59,6 +63,8 @@ def label_events(
     for task, record in records.items():
         if absent := record.list_absent_predicates():
             print_warning(f"task {task}: no event has a code of {', '.join(absent)}")
+        for message in record.list_held_out_errors():
+            print_warning(f"task {task}: {message}")
     fields = ("label_count", "positive_count", "hash")
     rows = {task: {name: getattr(record, name) for name in fields} for task, record in records.items()}
     if as_json:

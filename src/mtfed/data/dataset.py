@@ -20,7 +20,7 @@ from mtfed.data.features.cache import (
     remove_unused_files,
 )
 from mtfed.data.labels.scale import find_misscaled_tasks
-from mtfed.data.legacy import carry_site_rules, resolve_directory
+from mtfed.data.legacy import carry_site_rules, needs_migration, resolve_directory
 from mtfed.data.meds.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules.records import RULES_FILE, DataRules, MappingRecord
@@ -46,6 +46,7 @@ __all__ = [
     "load_site_dataset",
     "load_unlabelled_dataset",
     "open_reader",
+    "resolve_cached_directory",
 ]
 
 _ATTEMPT_COUNT = 3
@@ -71,7 +72,10 @@ def load_site_dataset(
     `is_preview`, a large site without a cache has features only for a sample of its subjects.
     `pinned_lines` replace those of their local codes in the directory's mapping.
     """
-    directory = resolve_directory(directory, cache_directory and cache_directory / "migrated", policy)
+    if cache_directory is None:
+        directory = resolve_directory(directory, policy=policy)
+    else:
+        directory = resolve_cached_directory(directory, cache_directory, policy)
 
     def load_source() -> SiteDataset:
         source = SiteSource(
@@ -92,6 +96,17 @@ def load_site_dataset(
 
     dataset = (_load_consistently if rules_path else _load_by_stored_rules)(directory, load_source, policy)
     return replace(dataset, training=_add_label_units(dataset.training, directory))
+
+
+def resolve_cached_directory(directory: Path, cache_directory: Path, policy: ReadPolicy) -> Path:
+    """Like `resolve_directory`, with any copy in `cache_directory`, where `clear_cache` deletes it."""
+    copy_directory = cache_directory / "migrated"
+    if directory.parent == copy_directory or not (needs_migration(directory) or copy_directory.exists()):
+        return directory
+    with translate_write_errors(cache_directory):
+        cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with lock_cache(cache_directory):
+        return resolve_directory(directory, copy_directory, policy)
 
 
 def read_site_rules(
@@ -169,6 +184,7 @@ def load_unlabelled_dataset(
     features: Sequence[FeatureSpec],
     index_path: Path | None = None,
     split: str | None = None,
+    policy: ReadPolicy = UNRESTRICTED,
     rules: DataRules | None = None,
     observe_events: "EventObserver | None" = None,
 ) -> Dataset:
@@ -179,16 +195,17 @@ def load_unlabelled_dataset(
     """
     from mtfed.data.assembly import assemble_unlabelled_dataset
 
-    directory = resolve_directory(directory)
+    directory = resolve_directory(directory, policy=policy)
     return _load_by_stored_rules(
         directory,
         lambda: assemble_unlabelled_dataset(
-            open_reader(directory, UNRESTRICTED, rules, features, uses_last_events=index_path is None),
+            open_reader(directory, policy, rules, features, uses_last_events=index_path is None),
             features,
             index_path,
             split,
             observe_events,
         ),
+        policy,
     )
 
 

@@ -246,7 +246,7 @@ class TagSource(ExportSource):
                 f"{configuration.data_directory} has no events, so the last rules stay in force"
             )
         configuration.policy.check_encoder(export.definition)
-        directory = configuration.data_directory if served.has_data else None
+        directory = served.access.directory if served.has_data else None
         predictor = Predictor(served.export, device=configuration.resources.device, data_directory=directory)
         return served, _try_predictor(predictor)
 

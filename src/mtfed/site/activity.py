@@ -2,14 +2,16 @@
 
 import contextlib
 import logging
+import re
 import time
 from collections.abc import Collection
-from typing import Literal
+from typing import Literal, Self
 
 from msgspec import field
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
+from mtfed.site.erasures import read_erasure_token
 from mtfed.site.rounds.declines import DeclineError
 from mtfed.site.state import SiteState, StateFile, StateVersion, encode_file, read_recomputable_file
 
@@ -17,6 +19,8 @@ UpdateResult = Literal["acknowledged", "declined", "refused"]
 
 _ROUND_COUNT = 3
 _ADVICE = "`mtfed site status` shows the cause, which may quote patient data"
+_SUBJECT_PATTERN = re.compile(r"subject_id -?\d")
+_REDACTED_TEXT = "the error named a patient, and `mtfed data remove` has deleted it; run `mtfed site check`"
 _logger = logging.getLogger(__name__)
 
 
@@ -41,6 +45,20 @@ class SiteActivity(StateFile, frozen=True, kw_only=True):
     wrong_labels: dict[str, str] = {}
     """Those of `excluded_tasks` whose labels are withheld or underivable. No head is adapted to them."""
 
+    def redact_subjects(self) -> Self:
+        """Replace each text that names a subject. The running site stores a persisting error again."""
+
+        def redact_text(text: str) -> str:
+            return _REDACTED_TEXT if _SUBJECT_PATTERN.search(text) else text
+
+        return replace(
+            self,
+            rounds=tuple(replace(item, detail=redact_text(item.detail)) for item in self.rounds),
+            blocking_error=self.blocking_error and redact_text(self.blocking_error),
+            excluded_tasks={task: redact_text(text) for task, text in self.excluded_tasks.items()},
+            wrong_labels={task: redact_text(text) for task, text in self.wrong_labels.items()},
+        )
+
 
 def read_activity(state: SiteState) -> SiteActivity:
     return read_recomputable_file(state.activity_path, SiteActivity) or SiteActivity()
@@ -52,7 +70,8 @@ def _describe_decline(error: DeclineError) -> str:
 
 class ActivityRecorder:
     def __init__(self, state: SiteState) -> None:
-        self._path = state.activity_path
+        self._state, self._path = state, state.activity_path
+        self._erasure_token = read_erasure_token(state)
         self._activity = read_activity(state)
 
     def record_round(
@@ -106,5 +125,8 @@ class ActivityRecorder:
         self._activity = activity
         temporary_path = self._path.with_suffix(".tmp")
         with contextlib.suppress(OSError):
-            temporary_path.write_bytes(encode_file(activity))
+            if (token := read_erasure_token(self._state)) != self._erasure_token:
+                self._activity, self._erasure_token = activity.redact_subjects(), token
+            temporary_path.touch(0o600)
+            temporary_path.write_bytes(encode_file(self._activity))
             temporary_path.replace(self._path)

@@ -153,6 +153,7 @@ class SiteState:
         self.installed_version_path = directory / "version.msgpack"
         self.pending_update_path = directory / "update.msgpack"
         self.baselines_path = directory / "baselines.msgpack"
+        self.erasure_directory = directory / "erasures"
         self.activity_path = directory / "activity.msgpack"
         self.model_directory = directory / "models"
         self.download_directory = directory / "downloads"

@@ -8,6 +8,7 @@ its features. This module imports Polars only if there is something to migrate.
 import atexit
 import contextlib
 import functools
+import os
 import tempfile
 from pathlib import Path
 
@@ -22,6 +23,8 @@ from mtfed.storage.files import remove_path
 
 _LOCK_TIMEOUT_SECONDS = 24 * 3600.0
 """The wait for another process that migrates the same directory."""
+_temporary_copy_directories: dict[Path, Path] = {}
+"""By the source directory."""
 
 
 def needs_migration(directory: Path) -> bool:
@@ -58,10 +61,12 @@ def resolve_directory(
     under `copy_directory`, or else a temporary one. A copy is deleted when its source has changed.
     """
     if not needs_migration(directory):
-        if copy_directory is not None:
-            remove_path(copy_directory)
+        if outdated_copies := copy_directory or _temporary_copy_directories.get(directory):
+            remove_path(outdated_copies)  # A later erasure in `directory` would miss them.
         return directory
-    parent = copy_directory or Path(_create_temporary_directory().name)
+    parent = copy_directory or _temporary_copy_directories.setdefault(
+        directory, Path(_create_temporary_directory().name, hash_bytes(os.fsencode(directory))[:16])
+    )
     paths = [path for name in RECORD_FILES if (path := directory / name).exists()]
     source = [str(directory.resolve()), layout.compute_fingerprint(directory, policy)]
     copy = parent / hash_bytes(encode([*source, *(path.read_bytes() for path in paths)]))[:32]

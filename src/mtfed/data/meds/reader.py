@@ -136,6 +136,19 @@ class MedsReader:
 
     def iterate_stored_events(self) -> Iterator[pl.DataFrame]:
         """Yield the input of `normalize_events`, in frames that have all rows of their subjects."""
+        frames = self._iterate_selected_events()
+        return filter(len, map(self._remove_isolated_rows, frames)) if len(self.isolated_ids) else frames
+
+    @functools.cached_property
+    def isolated_ids(self) -> pl.Series:
+        """The held-out subjects whose events and labels the policy hides from every user of the reader."""
+        splits = self.read_splits() if self.policy.isolates_held_out else _SPLIT_SCHEMA.to_frame()
+        return splits.filter(split=layout.HELD_OUT_SPLIT)["subject_id"].sort()
+
+    def _remove_isolated_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
+        return rows.remove(pl.col("subject_id").is_in(self.isolated_ids.implode()))
+
+    def _iterate_selected_events(self) -> Iterator[pl.DataFrame]:
         files, selection = self.event_files, self.selection
         if selection:
             files = [
@@ -203,7 +216,8 @@ class MedsReader:
 
         files = open_label_files(paths)
         tables = track_progress("Reading labels", map_ahead(read_rows, files), len(files))
-        return pl.concat([self.mark_timed_rows(ROW_SCHEMA.to_frame()), *tables], how="diagonal_relaxed")
+        rows = pl.concat([self.mark_timed_rows(ROW_SCHEMA.to_frame()), *tables], how="diagonal_relaxed")
+        return self._remove_isolated_rows(rows) if len(self.isolated_ids) else rows
 
     def read_label_file(self, file: ParquetReader) -> pl.DataFrame:
         stored = pl.concat(file.iterate_batches(ROW_KEY, _LABEL_VALUE_COLUMNS))

@@ -19,6 +19,7 @@ from mtfed.data.labels.scale import find_conflicting_units
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.output import stage_output
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules.mapping import read_directory_mapping
 from mtfed.model.evaluation import score_outputs, split_columns
 from mtfed.model.inference.export import Export, Recalibration, select_directory_rules, write_export
@@ -47,6 +48,7 @@ class Predictor:
         *,
         device: str = "auto",
         data_directory: Path | None = None,
+        policy: ReadPolicy = UNRESTRICTED,
         report_progress: ProgressCallback = ignore_progress,
     ) -> None:
         """`score` reads events by the rules and the mapping of `data_directory`, or else by the export's."""
@@ -64,7 +66,7 @@ class Predictor:
         self.no_evidence_tasks = export.no_evidence_tasks
         self.recalibrations, self.recalibrated_tasks = export.recalibrations, export.recalibrated_tasks
         self.scorer = Scorer(export, device, data_directory, report_progress)
-        self._report_progress = report_progress
+        self._policy, self._report_progress = policy, report_progress
 
     def evaluate(
         self, data_directory: str | Path, *, tasks: Collection[str] = (), split: str | None = None
@@ -124,6 +126,7 @@ class Predictor:
                 features=features,
                 tasks=labelled,
                 split=split,
+                policy=self._policy,
                 includes_unknown_labels=True,
                 rules=rules,
                 observe_events=lambda events: marks.append(checker.find_marks(events)),
@@ -134,6 +137,7 @@ class Predictor:
                 features=features,
                 index_path=None if index_path is None else Path(index_path),
                 split=split,
+                policy=self._policy,
                 rules=rules,
                 observe_events=lambda events: marks.append(checker.find_marks(events)),
             )
@@ -184,7 +188,7 @@ class Predictor:
         """
         directory, selected = Path(data_directory), self.select_trained_tasks(tasks)
         dataset = self._load_labelled_rows(directory, self._select_fitting_tasks(directory, selected), split)
-        is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
+        is_usable = np.full(dataset.row_count, True) if split else ~self._find_test_rows(directory, dataset)
         reasons = {name: "it has no labels" for name in tasks if name not in dataset.labels}
         reasons |= find_conflicting_units(dataset.label_units, selected)
         outputs = self.compute_outputs(dataset, [name for name in dataset.labels if name not in reasons])
@@ -250,7 +254,7 @@ class Predictor:
     def _select_labelled_tasks(
         self, directory: Path, tasks: dict[str, TaskSettings]
     ) -> dict[str, TaskSettings]:
-        labelled_names = select_labelled_tasks(directory, self.tasks)
+        labelled_names = select_labelled_tasks(directory, self.tasks, self._policy)
         return {name: task for name, task in tasks.items() if name in labelled_names}
 
     def _select_fitting_tasks(
@@ -281,9 +285,15 @@ class Predictor:
             features=self.export.definition.features,
             tasks=tasks,
             split=split,
+            policy=self._policy,
             rules=select_directory_rules(self.export, directory),
             observe_events=observe_events,
         )
+
+    def _find_test_rows(self, directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
+        splits = MedsReader(directory, self._policy).read_splits()
+        splits = splits.remove(pl.col("split").is_in([TRAIN_SPLIT, TUNING_SPLIT]))
+        return np.isin(dataset.subject_ids, splits["subject_id"].to_numpy())
 
     def _warn_of_heads(self, task_names: Collection[str]) -> None:
         for name in task_names:
@@ -307,8 +317,3 @@ class Predictor:
 def warn_of_unused_labels(reasons: Mapping[str, str]) -> None:
     for name, reason in reasons.items():
         warnings.warn(f"the labels of task {name} are not used: {reason}", DataWarning, stacklevel=3)
-
-
-def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
-    splits = MedsReader(directory).read_splits().filter(~pl.col("split").is_in([TRAIN_SPLIT, TUNING_SPLIT]))
-    return np.isin(dataset.subject_ids, splits["subject_id"].to_numpy())

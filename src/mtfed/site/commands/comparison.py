@@ -9,7 +9,6 @@ from mtfed.data.assembly import hash_subjects
 from mtfed.data.dataset import Dataset, SiteDataset, load_dataset
 from mtfed.data.meds.directory import HELD_OUT_SPLIT, TUNING_SPLIT
 from mtfed.data.meds.reader import MedsReader
-from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.rules.records import SiteRules
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs
@@ -63,8 +62,8 @@ def compare_models(
     if omitted_tasks and not served.has_labels(allowed):
         raise _create_no_task_error(directory, omitted_tasks)
 
-    policy = ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks)
-    splits = MedsReader(directory, policy).read_splits()["split"]
+    policy = served.access.local_policy
+    splits = MedsReader(served.access.directory, policy).read_splits()["split"]
     split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in splits else TUNING_SPLIT
     if split not in splits and _has_used_budget(state, configuration.policy):
         raise DataError(
@@ -74,7 +73,7 @@ def compare_models(
     dataset = served.load_dataset(state, allowed, uses_cache=False)
     if split == HELD_OUT_SPLIT:
         test = load_dataset(
-            directory,
+            served.access.directory,
             features=definition.features,
             tasks=allowed,
             split=split,

@@ -28,6 +28,7 @@ from mtfed.site.state import (
     AcceptedEpoch,
     Credential,
     Identity,
+    PolicyCopy,
     SiteState,
     SiteTrust,
     encode_file,
@@ -148,6 +149,16 @@ def _write_configuration(
         changes["data_directory"] = data_directory
     elif current is None:
         raise ConfigurationError("the first enrollment needs --data-directory")
+    if (
+        current is None
+        and state.definition_path.exists()
+        and not read_recomputable_file(state.policy_copy_path, PolicyCopy)
+    ):
+        raise ConfigurationError(
+            f"the site has lost its policy: {state.directory} has no site.toml, and no valid copy of it. "
+            f'Restore site.toml, or write one with `data_directory = "{data_directory}"` and the [policy] '
+            "that is to apply, and then enroll again with the same invitation"
+        )
     base = current or SiteConfiguration(
         data_directory=Path(), policy=state.read_policy_copy(), resources=propose_resources(data_directory)
     )

@@ -8,9 +8,7 @@ import polars as pl
 
 from mtfed.data.dataset import open_reader
 from mtfed.data.labels.rows import ROW_KEY
-from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds.directory import list_label_files
-from mtfed.data.read_policy import UNRESTRICTED
 from mtfed.model.inference.input_drift import (
     REFERENCE_WINDOW_COUNT,
     InputChanges,
@@ -51,7 +49,10 @@ def monitor_model(
     """A probability without one of `thresholds` alerts from its earlier rows' mean prediction."""
     export, configuration = served.export, served.configuration
     configuration.policy.check_encoder(export.definition)
-    predictor = Predictor(export, device=configuration.resources.device, report_progress=report_progress)
+    directory, policy = served.access.directory, served.access.local_policy
+    predictor = Predictor(
+        export, device=configuration.resources.device, policy=policy, report_progress=report_progress
+    )
     trained_tasks = predictor.select_trained_tasks(())
     tasks = {name: task for name, task in trained_tasks.items() if configuration.policy.allows_task(name)}
     if not tasks:
@@ -61,13 +62,12 @@ def monitor_model(
     settings = {name: tasks[task] for name, task in task_names.items()}
     label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
     check_thresholds(thresholds, [name for name in settings if name not in label_stds])
-    directory = resolve_directory(configuration.data_directory)
-    reader = open_reader(directory, UNRESTRICTED, export.rules, export.definition.features)
+    reader = open_reader(directory, policy, export.rules, export.definition.features)
     end_time = end_time or find_last_time(reader)
     inputs = compare_inputs(reader, export.definition.features, end_time, window)
     findings, changes = list(_describe_input_changes(inputs)), {}
     try:
-        predictions = predictor.predict(configuration.data_directory, tasks=tasks, index_path=index_path)
+        predictions = predictor.predict(directory, tasks=tasks, index_path=index_path)
     except DataMismatchError as error:
         findings.append(f"no row can be scored: {error}")
     else:

@@ -9,9 +9,7 @@ from typing import Literal, get_args
 
 from mtfed.data.dataset import SiteDataset, load_site_dataset, load_unlabelled_dataset, read_site_rules
 from mtfed.data.labels.derived.records import find_definition_conflicts
-from mtfed.data.legacy import resolve_directory
 from mtfed.data.meds import directory as layout
-from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.rules.records import RULES_FILE, MappingRecord
 from mtfed.model.inference.export import SUMMARY_FILE_NAME, Export, load_export
 from mtfed.protocol.base import hash_bytes
@@ -21,7 +19,7 @@ from mtfed.runtime.event_loops import run_in_new_loop
 from mtfed.site.activity import read_activity
 from mtfed.site.commands.tags import fetch_tagged_version
 from mtfed.site.configuration import SiteConfiguration
-from mtfed.site.rounds.permitted_data import create_read_policy
+from mtfed.site.data_access import DataAccess, create_read_policy
 from mtfed.site.schema_history import (
     SchemaHistory,
     read_schema_history,
@@ -40,6 +38,7 @@ class ServedModel:
     export: Export
     """The epoch, the version, the weights, the schema and the tasks, with the rules and the mapping."""
     configuration: SiteConfiguration
+    access: DataAccess
     has_data: bool = True
     """Without its data directory, the site's rules are those that were stored with the export."""
     pinned_lines: tuple[MappingRecord, ...] = ()
@@ -67,20 +66,20 @@ class ServedModel:
         return {name: task for name, task in tasks.items() if name not in self.unusable_labels}
 
     def has_labels(self, tasks: Mapping[str, TaskSettings]) -> bool:
-        return any(layout.list_label_files(self.configuration.data_directory, name) for name in tasks)
+        return any(layout.list_label_files(self.access.directory, name) for name in tasks)
 
     def load_dataset(
         self, state: SiteState, tasks: Mapping[str, TaskSettings], *, uses_cache: bool
     ) -> SiteDataset:
         """Load the training and validation rows for some of `select_usable_tasks`."""
         return load_site_dataset(
-            self.configuration.data_directory,
+            self.access.directory,
             features=self.export.definition.features,
             tasks=tasks,
             cache_directory=state.cache_directory if uses_cache and not self.pinned_lines else None,
             rules_path=state.rules_path,
             pinned_lines=self.pinned_lines,
-            policy=ReadPolicy(allowed_tasks=self.configuration.policy.allowed_tasks),
+            policy=replace(self.access.policy, isolates_subjects=False),  # Training uses its proposed rules.
             replaces_cache=False,
         )
 
@@ -138,9 +137,13 @@ def resolve_served_model(state: SiteState, export: Export, *, checks_mapping: bo
                 f"cannot read the site's rules and mapping, because {configuration.data_directory} has no "
                 f"directory {layout.EVENTS_DIRECTORY}/. An export with --shared reads no data"
             )
-        return ServedModel(export=export, configuration=configuration, has_data=False, unusable_labels={})
-    directory, features = resolve_directory(configuration.data_directory), export.definition.features
-    rules, history = read_site_rules(directory, state.rules_path, UNRESTRICTED), _read_history(state)
+        access = DataAccess(configuration.data_directory, create_read_policy(configuration.policy))
+        return ServedModel(
+            export=export, configuration=configuration, access=access, has_data=False, unusable_labels={}
+        )
+    access, features = DataAccess.from_site(state, configuration), export.definition.features
+    rules = read_site_rules(access.directory, state.rules_path, access.local_policy)
+    history = _read_history(state)
     history = history or SchemaHistory(features=features, tasks=dict(export.manifest.settings.tasks))
     pinned = history.pin_lines(export.manifest, features, rules.mapping, export.site_mapping)
     if pinned.unchecked_codes and checks_mapping:
@@ -156,11 +159,12 @@ def resolve_served_model(state: SiteState, export: Export, *, checks_mapping: bo
     return ServedModel(
         export=replace(export, rules=pinned.apply_lines(rules)),
         configuration=configuration,
+        access=access,
         pinned_lines=tuple(pinned.lines),
         unchecked_codes=tuple(pinned.unchecked_codes),
         unusable_labels=wrong_labels
         | former_heads
-        | find_definition_conflicts(directory, tasks, history.tasks),
+        | find_definition_conflicts(access.directory, tasks, history.tasks),
     )
 
 
@@ -199,18 +203,19 @@ def check_mapping(state_directory: Path) -> None:
         return
     configuration = state.read_configuration()
     with contextlib.suppress(DataError):
+        access = DataAccess.from_site(state, configuration)
         dataset = load_site_dataset(
-            configuration.data_directory,
+            access.directory,
             features=history.features,
             tasks=history.tasks,
             cache_directory=state.cache_directory,
             rules_path=state.rules_path,
-            policy=create_read_policy(configuration.policy),
+            policy=access.policy,
             replaces_cache=False,
         )
         if not dataset.training.row_count:
             rows = load_unlabelled_dataset(
-                configuration.data_directory, features=history.features, rules=dataset.rules
+                access.directory, features=history.features, policy=access.local_policy, rules=dataset.rules
             )
             dataset = replace(dataset, training=rows)
         if read_schema_history(state) is None:

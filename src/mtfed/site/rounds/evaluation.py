@@ -9,7 +9,7 @@ import logging
 import math
 import time
 import warnings
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -29,8 +29,8 @@ from mtfed.protocol.errors import DataError, DataWarning, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
+from mtfed.site.data_access import DataAccess
 from mtfed.site.rounds.declines import DeclineError, translate_errors
-from mtfed.site.rounds.permitted_data import create_read_policy
 from mtfed.site.rounds.training import SiteTrainer
 from mtfed.site.schema_history import read_schema_history
 from mtfed.site.state import SiteState
@@ -166,21 +166,21 @@ class SiteEvaluator:
         }
         if not tasks:
             return {}
-        rules = trainer.data.dataset.rules
+        access, rules = DataAccess.from_site(state, configuration), trainer.data.dataset.rules
         if rules and (history := read_schema_history(state)):
             rules = history.pin_lines(manifest, definition.features, rules.mapping).apply_lines(rules)
         with warnings.catch_warnings(action="ignore", category=DataWarning):  # `site check` reports them.
             dataset = load_dataset(
-                configuration.data_directory,
+                access.directory,
                 features=definition.features,
                 tasks=tasks,
                 split=HELD_OUT_SPLIT,
-                policy=create_read_policy(policy),
+                policy=access.policy,
                 rules=rules and SiteRules.from_rules(rules),
                 observe_events=lambda _: report_progress(),
             )
         encoder = load_encoder(definition, device=configuration.resources.device)
-        fingerprint = compute_fingerprint(configuration.data_directory, create_read_policy(policy))
+        fingerprint = compute_fingerprint(access.directory, access.policy)
         all_outputs = self._score_rows(
             (assignment.epoch, manifest.version, list(tasks), fingerprint, rules),
             dataset.row_count,
@@ -204,17 +204,13 @@ class SiteEvaluator:
             weights = assignment.directive.survivor_weights
             labels = list_shared_labels(dataset, name, task, weights, task_outputs[name])
             columns = np.atleast_2d(task_outputs[name].T)
-            for index, (output_labels, outputs) in enumerate(zip(labels, columns, strict=True)):
-                # Under a budget, a test of the counts would be a release.
-                if trainer.data.ledger is not None or _has_enough_subjects(
-                    output_type,
-                    output_labels,
-                    dataset,
-                    0 if name in protected_tasks else policy.minimum_subject_count,
-                ):
-                    counts[name, index] = count_rows(
-                        output_type, outputs, output_labels, dataset.subject_ids
-                    ).ravel()
+            indexes: Sequence[int] = range(len(labels))
+            if trainer.data.ledger is None:  # Under a budget, a test of the counts would be a release.
+                minimum_count = 0 if name in protected_tasks else policy.minimum_subject_count
+                indexes = _select_outputs(output_type, labels, dataset, minimum_count)
+            for index in indexes:
+                values = count_rows(output_type, columns[index], labels[index], dataset.subject_ids)
+                counts[name, index] = values.ravel()
         return counts
 
     def _score_rows(
@@ -253,7 +249,13 @@ def _has_same_labels(task: TaskSettings, current: TaskSettings) -> bool:
     return task.definition == current.definition and not task.list_forbidden_changes(current)
 
 
-def _has_enough_subjects(task_type: TaskType, labels: Vector, dataset: Dataset, minimum_count: int) -> bool:
-    return not np.isnan(labels).all() and (
-        count_minority_subjects(task_type, labels, dataset.subject_ids) >= minimum_count
-    )
+def _select_outputs(
+    output_type: TaskType, labels: Sequence[Vector], dataset: Dataset, minimum_count: int
+) -> list[int]:
+    """Return the indexes of the outputs with labels, or none if any of their classes is below the minimum.
+
+    A subject of one output's rare class is counted in the task's other outputs too.
+    """
+    indexes = [index for index, values in enumerate(labels) if not np.isnan(values).all()]
+    counts = (count_minority_subjects(output_type, labels[index], dataset.subject_ids) for index in indexes)
+    return indexes if all(count >= minimum_count for count in counts) else []

@@ -18,6 +18,7 @@ from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
+from mtfed.site.erasures import write_unless_erased
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.records import UpdateRecord
 from mtfed.site.rounds.baselines import StoredBaselines
@@ -185,7 +186,8 @@ class Participation:
                 pending = self._store_update(assignment, trainer, result, early_upload.encode_result(result))
                 # After the update, so that a round which a crash repeats gives the same bytes.
                 if baselines != stored.tasks:
-                    self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
+                    path, token = self._state.baselines_path, trainer.data.erasure_token
+                    write_unless_erased(self._state, path, StoredBaselines(tasks=baselines), token)
                 return pending
 
         subject = f"a training batch of round {assignment.round_number}"

@@ -8,11 +8,12 @@ from mtfed.data.dataset import SiteDataset, load_site_dataset
 from mtfed.data.labels.report_range import find_unreportable_tasks
 from mtfed.data.labels.scale import find_conflicting_units, find_misscaled_tasks
 from mtfed.data.meds.directory import compute_label_fingerprint
-from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.data_access import DataAccess
+from mtfed.site.erasures import read_erasure_token
 from mtfed.site.privacy_ledger import (
     LedgerFile,
     PrivacyLedger,
@@ -33,6 +34,8 @@ class PermittedData:
     secret_seed: bytes = field(repr=False)
     ledger: PrivacyLedger | None = None
     tasks: Mapping[str, TaskSettings] = field(default_factory=dict)
+    erasure_token: bytes = b""
+    """The result of `read_erasure_token` before the load."""
 
     @property
     def label_counts(self) -> dict[str, int]:
@@ -42,10 +45,6 @@ class PermittedData:
         if not self.label_counts:
             message = "the policy and the data admit no task; run `mtfed site check`"
             raise DeclineError(DeclineReason.POLICY, message)
-
-
-def create_read_policy(policy: Policy) -> ReadPolicy:
-    return ReadPolicy(allowed_tasks=policy.allowed_tasks, isolates_subjects=policy.privacy_budget is not None)
 
 
 def load_permitted_data(
@@ -61,16 +60,18 @@ def load_permitted_data(
 
     Without `ledger_file` it spends no privacy budget, so nothing that derives from the result may be sent.
     """
+    erasure_token = read_erasure_token(state)
     derivation = derive_site_labels(state, configuration, tasks)
+    access = DataAccess.from_site(state, configuration)
     label_fingerprints = {
-        task: compute_label_fingerprint(configuration.data_directory, task)
+        task: compute_label_fingerprint(access.directory, task)
         for task in filter(configuration.policy.allows_task, tasks)
     }
     dataset = load_site_dataset(
-        configuration.data_directory,
+        access.directory,
         features=definition.features,
         tasks={name: task for name, task in tasks.items() if name not in derivation.exclusions},
-        policy=create_read_policy(configuration.policy),
+        policy=access.policy,
         cache_directory=state.cache_directory,
         rules_path=state.rules_path,
         is_preview=is_preview,
@@ -89,7 +90,7 @@ def load_permitted_data(
     )
     for task, (reason, explanation) in derivation.exclusions.items():
         data.admission.exclude_task(task, reason, explanation)
-    return data
+    return replace(data, erasure_token=erasure_token)
 
 
 def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:

@@ -23,6 +23,8 @@ from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.data_access import create_read_policy
+from mtfed.site.erasures import read_erasure_token
 from mtfed.site.privacy_ledger import (
     LedgerFile,
     PrivacyLedger,
@@ -30,7 +32,7 @@ from mtfed.site.privacy_ledger import (
 from mtfed.site.rounds.admission import Admission
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.rounds.declines import DeclineError, translate_errors
-from mtfed.site.rounds.permitted_data import PermittedData, create_read_policy, load_permitted_data
+from mtfed.site.rounds.permitted_data import PermittedData, load_permitted_data
 from mtfed.site.schema_history import record_accepted_mapping, record_schema
 from mtfed.site.state import SiteState
 from mtfed.site.versions.anchors import select_anchor_models
@@ -306,6 +308,7 @@ class TrainerCache:
             inputs = (
                 configuration,
                 has_budget,
+                read_erasure_token(self._state),
                 compute_fingerprint(configuration.data_directory, create_read_policy(configuration.policy)),
                 # The proposals in the state directory follow from the data, and the load itself writes them.
                 read_directory_rules(configuration.data_directory, self._state.rules_path).stated,

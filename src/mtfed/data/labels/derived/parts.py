@@ -58,8 +58,21 @@ class Part(NamedTuple):
     file_index: int
 
 
-def list_parts(update: Update) -> dict[str, Part]:
-    """Return the parts by their files' fingerprint. Each file is one, unless some files share a subject."""
+class LastTimes(NamedTuple):
+    """The fields of `PartRecord` with these names."""
+
+    last_time: datetime | None = None
+    held_out_last_time: datetime | None = None
+
+
+def compute_events_fingerprint(directory: Path, paths: list[Path], held_out_ids: pl.Series) -> Digest:
+    """`held_out_ids` are the isolated subjects among those of the event files at `paths`, sorted."""
+    fingerprint = layout.compute_files_fingerprint(directory, paths)
+    return hash_bytes(encode([fingerprint, held_out_ids.to_list()])) if len(held_out_ids) else fingerprint
+
+
+def list_parts(update: Update, held_out_ids: pl.Series) -> dict[str, Part]:
+    """Return the parts by their fingerprint. Each file is one, unless some files share a subject."""
     paths = layout.list_event_files(update.directory)
     parts = [Part(paths, None, 0)]
     if len(paths) > 1 and all(path.name != DELTA_LOG_DIRECTORY for path in paths):
@@ -72,9 +85,14 @@ def list_parts(update: Update) -> dict[str, Part]:
                 Part([update.directory / name], tables[name,]["subject_id"], index // _PARTS_PER_FILE)
                 for index, name in enumerate(names)
             ]
-    return {
-        layout.compute_files_fingerprint(update.directory, part.paths)[:_KEY_LENGTH]: part for part in parts
-    }
+
+    def compute_key(part: Part) -> str:
+        ids = held_out_ids
+        if part.subject_ids is not None and len(ids):
+            ids = part.subject_ids.filter(part.subject_ids.is_in(ids.implode())).sort()
+        return compute_events_fingerprint(update.directory, part.paths, ids)[:_KEY_LENGTH]
+
+    return {compute_key(part): part for part in parts}
 
 
 def _mark_undated_deaths(events: pl.DataFrame) -> pl.DataFrame:
@@ -86,11 +104,11 @@ def _mark_undated_deaths(events: pl.DataFrame) -> pl.DataFrame:
 
 
 class PartReader:
-    def __init__(self, update: Update, site_rules: StatedRules | None, *, isolates_subjects: bool) -> None:
-        policy = ReadPolicy(isolates_subjects=isolates_subjects)
+    def __init__(self, update: Update, site_rules: StatedRules | None, policy: ReadPolicy) -> None:
         self._reader = MedsReader(update.directory, policy, _read_rules(update.directory, site_rules))
         self._temporary_directory, self._zone_check = update.scratch_directory, TimeZoneCheck()
-        self.mapping = self._reader.mapping
+        self.mapping, self.held_out_ids = self._reader.mapping, self._reader.isolated_ids
+        self._is_held_out = pl.col("subject_id").is_in(self.held_out_ids.implode())
 
     @functools.cached_property
     def zone(self) -> str | None:
@@ -105,20 +123,25 @@ class PartReader:
         rules = replace(rules, stated=replace(rules.stated, label_codes={}), proposed=proposals)
         return ReadRules(rules, self.mapping, None, trusts_exact_times=not is_isolated)
 
-    def find_last_time(self, paths: Sequence[Path], future_time: datetime) -> datetime | None:
+    def find_last_times(self, paths: Sequence[Path], future_time: datetime) -> LastTimes:
         """Where subjects are isolated, no event may decide it, so it is the files' modification time."""
         if self._reader.policy.isolates_subjects:
             seconds = max(path.stat().st_mtime for path in paths if path.exists())
-            return datetime.fromtimestamp(seconds, UTC).replace(tzinfo=None)
-        last_times = (
-            events.filter(pl.col("time") <= future_time)["time"].max()
+            return LastTimes(datetime.fromtimestamp(seconds, UTC).replace(tzinfo=None))
+        time = pl.col("time")
+        rows = [
+            events.filter(time <= future_time)
+            .select(last=time.filter(~self._is_held_out).max(), held_out=time.filter(self._is_held_out).max())
+            .row(0)
             for file in map(ParquetReader, paths)
             for events in map(self._select_recorded_events, self._iterate_batches(file))
-        )
-        return max((time for time in last_times if isinstance(time, datetime)), default=None)
+        ]
+        return LastTimes(*(max(filter(None, times), default=None) for times in zip(*rows, strict=True)))
 
-    def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[KindedEvents]:
+    def iterate_events(self, paths: Sequence[Path], codes: CodeFilter) -> Iterator[tuple[bool, KindedEvents]]:
         """Yield sorted frames of the current results, each at the time at which it took place.
+
+        A frame's flag is true if all of its subjects are in `held_out_ids`, and false if none is.
 
         `has_encounter_ids` marks the subjects of OMOP and FHIR exports, which store each encounter once.
         """
@@ -137,12 +160,13 @@ class PartReader:
             for file in files
             for batch in self._iterate_batches(file)
         )
-        for events in filter(len, group_subjects(files, batches, self._temporary_directory)):
+        frames = group_subjects(files, batches, self._temporary_directory)
+        for is_held_out, events in (item for frame in frames for item in self._split_events(frame)):
             events = annotate_events(_mark_undated_deaths(events), self._rules).filter(
                 pl.col("defect").is_null()
             )
             keys = self._rules.codes.table.select("modifier", "suffix")[events["key_index"]]
-            yield index_kinds(
+            kinded_events = index_kinds(
                 events.select(
                     "subject_id",
                     "time",
@@ -156,6 +180,13 @@ class PartReader:
                 .remove(is_maximum_date(pl.col("time")))
                 .sort("subject_id", "time")
             )
+            yield is_held_out, kinded_events
+
+    def _split_events(self, events: pl.DataFrame) -> list[tuple[bool, pl.DataFrame]]:
+        parts = [(False, events)]
+        if len(self.held_out_ids):
+            parts = [(False, events.remove(self._is_held_out)), (True, events.filter(self._is_held_out))]
+        return [(is_held_out, part) for is_held_out, part in parts if part.height]
 
     def _iterate_batches(self, file: ParquetReader) -> Iterator[pl.DataFrame]:
         reader = self._reader
@@ -165,5 +196,5 @@ class PartReader:
 
     def _select_recorded_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Remove what may follow the hospital's last record: planned events, and deaths from a registry."""
-        events = events.select("time", "code", pl.col("^status$")).remove(code=DEATH)
+        events = events.select("subject_id", "time", "code", pl.col("^status$")).remove(code=DEATH)
         return remove_excluded_rows(events, self._reader.rules) if "status" in events else events
