@@ -202,8 +202,8 @@ class Model:
         if state.replicas[index].has_drained and self._without != Rule.DRAIN_DELETE_AT_RETURN:
             state = state.change(*quorum, has_marker=False)
         is_confirmed = all(state.replicas[member].has_marker for member in quorum)
-        if not is_confirmed and self._without != Rule.DRAIN_DELETE_UNCONFIRMED:
-            state = state.change(index, has_marker=False)
+        if is_confirmed or self._without != Rule.DRAIN_DELETE_UNCONFIRMED:
+            state = state.change(index, has_marker=is_confirmed)
         yield "barrier", state.change(index, role=PERMITTED)
 
     def _iterate_disk_faults(self, state, index):

@@ -97,6 +97,7 @@ class Maintenance:
             for result in page:
                 await self._repair.repair_round(result)
                 self._next_repaired_round = result.round_number + 1
+        self._repair.incomplete_since = None
 
     async def _update_task_alerts(self) -> None:
         latest = await self._history.get_manifest(self._view.round.latest)

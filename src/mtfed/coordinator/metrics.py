@@ -29,7 +29,7 @@ class Metrics:
         self._gauges = {
             name: Gauge(f"mtfed_{name}", description, registry=registry)
             for name, description in {
-                "ready": "1 if this replica serves sites",
+                "ready": "1 if this replica is ready, as at /readyz",
                 "leader": "1 if this replica drives rounds",
                 "alerts": "Active alerts",
                 "free_disk_bytes": "Free space in the data directory",

@@ -208,7 +208,6 @@ class _Replica:
         credentials.on_certificate_loaded = workers.frontends.reload_certificate
         self._peers = peers = Peers(paths, configuration, session)
         self._election = election = Election(view, peers, timeout_seconds=timeout_seconds)
-        self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
         self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers, workers.jobs)
         self._disk_monitor = DiskMonitor(replicator.blobs, peers, election)
@@ -218,6 +217,14 @@ class _Replica:
         repair = BlobRepair(view, history, replicator, retention, alerts)
 
         self._monitor = monitor = SiteMonitor(view, peers)
+        readiness_checks = (
+            functools.partial(require_availability, replicator.blobs, peers, monitor),
+            self._disk_monitor.require_writable_disk,
+            repair.require_complete_blobs,
+        )
+        self._health = health = ReplicaHealth(
+            paths, view, peers, election, credentials, alerts, readiness_checks
+        )
         collector = UpdateCollector(history, replicator, peers, workers.jobs, alerts)
         aggregator = Aggregator(history, replicator, collector, alerts, thread_count=thread_count)
         ingest = Ingest(view, history, replicator, peers, metrics)
@@ -274,7 +281,7 @@ class _Replica:
             *AdminRoutes(
                 view, history, replicator, listings, monitor, migrator, status, access
             ).create_routes(),
-            create_drain_route(health, view, status, access),
+            create_drain_route(health, view, peers, status, access),
             *create_trust_routes(configuration, view, history, credentials, access),
         ]
         self._peer_routes = create_peer_routes(
@@ -298,16 +305,7 @@ class _Replica:
         self._internal_routes = [
             *admin_routes,
             *create_health_routes(
-                health,
-                view,
-                election,
-                credentials,
-                alerts,
-                metrics,
-                epoch=configuration.epoch,
-                require_availability=functools.partial(
-                    require_availability, replicator.blobs, peers, monitor
-                ),
+                health, view, election, credentials, alerts, metrics, epoch=configuration.epoch
             ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, status),
@@ -357,6 +355,7 @@ class _Replica:
                     group.create_task(self._view.notify_disconnections()),
                     group.create_task(self._election.run_election()),
                     group.create_task(self._disk_monitor.monitor_disk()),
+                    group.create_task(self._disk_monitor.monitor_writes()),
                     group.create_task(
                         monitor_event_loop(
                             self._monitor, self._admission, self._frontends.probe_delay, self._alerts

@@ -190,9 +190,13 @@ class CycleStatus(Struct, frozen=True, kw_only=True):
     """Whether the latest version still has the influence of a site that was revoked with `--forget`."""
 
 
+ReplicaState = Literal["ready", "degraded", "joining", "draining", "drained", "unreachable"]
+
+
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
     address: ReplicaAddress
-    state: Literal["ready", "joining", "drained", "unreachable"]
+    state: ReplicaState
+    """A `degraded` replica has the metadata, but cannot replace another one, for the reason in `alerts`."""
     is_leader: bool
     version: Count | None = None
     free_disk_bytes: Count | None = None

@@ -5,6 +5,7 @@ import errno
 import logging
 import os
 import re
+import shutil
 import threading
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -24,12 +25,12 @@ from mtfed.storage.files import (
     synchronize_path,
     translate_write_errors,
     write_atomically,
-    write_range,
 )
 
 TEMPORARY_DIRECTORY_NAME = "temporary"
 
 _logger = logging.getLogger(__name__)
+_PROBE_SIZE = 64 * 1024
 _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
 
 
@@ -89,6 +90,10 @@ class BlobStore:
         self._write_start_times: dict[object, float] = {}
         self.is_slow = False
         """Whether a replica has found the disk much slower than those of a majority."""
+        self.probe_failure: str | None = None
+        """Why the last `flush_probe_file` failed, if it did."""
+        self._failed_write_size: int | None = None
+        """The size of the largest file whose write has failed since the last successful probe."""
         self._damaged_keys: set[BlobKey] = set()
         self._expected_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
         """The files that this object has written or verified, and has not deleted."""
@@ -136,22 +141,43 @@ class BlobStore:
     def put_blob(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
         """Store `data` durably, or raise `VerificationError` or `StorageError` and store nothing."""
         self._unmark_blobs([key])
-        with self._time_write():
-            write_atomically(
-                self.get_path(key),
-                _verify_parts(key, iterate_parts(data)),
-                temporary_directory=self.temporary_directory,
-            )
+        try:
+            with self._time_write():
+                write_atomically(
+                    self.get_path(key),
+                    _verify_parts(key, iterate_parts(data)),
+                    temporary_directory=self.temporary_directory,
+                )
+        except StorageError:
+            self.record_failed_write(len(data) if isinstance(data, bytes | bytearray | memoryview) else 0)
+            raise
         self._record_intact_blob(key)
 
+    def record_failed_write(self, size: int) -> None:
+        """The next probe decides whether the disk is at fault, because a discarded transfer fails too."""
+        self._failed_write_size = max(size, self._failed_write_size or 0)
+
+    def is_probe_due(self) -> bool:
+        """Whether a write has failed since the last successful probe, or the next one probably will."""
+        with contextlib.suppress(OSError):
+            return self._failed_write_size is not None or shutil.disk_usage(self.directory).free < _PROBE_SIZE
+        return True
+
     def flush_probe_file(self) -> None:
-        path = self.temporary_directory / "probe"
+        """Raise `StorageError` unless a small file can be stored, and each failed write would now fit."""
+        path = self.directory / "probe"
         try:
-            write_range(path, 0, b"\0")
-            with translate_write_errors(path):
-                synchronize_path(path)
+            with translate_write_errors(self.directory):
+                if shutil.disk_usage(self.directory).free < (self._failed_write_size or 0):
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            write_atomically(path, bytes(_PROBE_SIZE), temporary_directory=self.temporary_directory)
+        except StorageError as error:
+            self.probe_failure = str(error)
+            self.record_failed_write(0)
+            raise
         finally:
             discard_temporary_file(path)
+        self.probe_failure = self._failed_write_size = None
 
     def get_longest_write_seconds(self) -> float:
         """Return for how long the oldest unfinished write has run."""

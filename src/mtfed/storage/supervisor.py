@@ -132,8 +132,8 @@ class EtcdSupervisor:
     def describe_halt(self) -> str | None:
         return describe_halt(self._exchange.last_reports)
 
-    def list_drained_names(self) -> list[str]:
-        return [*self._markers.attempt_ids, *[self._address.name] * self.drain.is_complete]
+    def get_drain_markers(self) -> dict[str, str]:
+        return dict(self._markers.attempt_ids)
 
     async def wait_until_failed(self) -> None:
         """Return when the member must be restarted or drained, by leaving `run` and entering it again."""
@@ -235,7 +235,9 @@ class EtcdSupervisor:
     async def _wait_for_permission(self) -> _Leader | PeerReports:
         """Return the leader that committed the barrier, or an agreed view in which this member starts."""
         retry_time = time.monotonic() + _HALT_RETRY_SECONDS
+        replica_count, peers = len(self._configuration.replicas), PeerReports([], {})
         while True:
+            earlier_reports = peers.reports[1:]
             peers, _ = await asyncio.gather(
                 self._exchange.collect_reports(), self._exchange.probe_own_address()
             )
@@ -265,6 +267,9 @@ class EtcdSupervisor:
                 # The disk is examined again, because the cause of its failure may have ended.
                 self._has_unusable_data = False
                 raise UnavailableError(state)
+            if (markers := decisions.select_confirmed_markers(peers.reports[1:], replica_count)) is not None:
+                markers.pop(self._address.name, None)
+                self._markers.replace_markers(markers)
             for report in (report for report in peers.reports if report.role == Role.LEADER):
                 name = report.attempt.name
                 # A copy of this directory on another host must not evict the member that the peers use.
@@ -272,7 +277,9 @@ class EtcdSupervisor:
                     url = self._exchange.advertised_address.get_url(Service.PEER)
                     state = f"waiting for {name} to reach this process at {url}"
                     continue
-                if not self._is_marker_confirmed(self._address.name, None, peers):
+                if not decisions.is_drain_ended(
+                    self._address.name, earlier_reports, peers.reports[1:], replica_count
+                ):
                     state = "waiting for a running majority to confirm that this replica is not drained"
                     continue
                 membership = self._create_membership(self._exchange.create_gateway(addresses[name]))
@@ -283,16 +290,9 @@ class EtcdSupervisor:
                 except UnavailableError as error:
                     state = f"waiting for a write to commit through {name}: {error}"
                 else:
-                    for drained_name, attempt_id in list(self._markers.attempt_ids.items()):
-                        if not self._is_marker_confirmed(drained_name, attempt_id, peers):
-                            self._markers.delete_marker(drained_name)
                     return _Leader(report, membership)
             self._log_state(state, logging.WARNING if is_halted else logging.INFO)
             await asyncio.sleep(_POLL_SECONDS)
-
-    def _is_marker_confirmed(self, name: str, attempt_id: str | None, peers: PeerReports) -> bool:
-        replica_count = len(self._configuration.replicas)
-        return decisions.is_marker_confirmed(name, attempt_id, peers.reports[1:], replica_count)
 
     async def _start_without_quorum(
         self, stack: contextlib.AsyncExitStack, reports: list[ReplicaReport]

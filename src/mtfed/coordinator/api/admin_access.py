@@ -26,7 +26,7 @@ class AdminAccess:
 
     def authorize_request(self, request: web.Request, *roles: Role) -> Author:
         """Return the author of `request`, or raise unless the view has its token with one of `roles`."""
-        self._health.require_ready()  # Otherwise the replica may not know the current tokens.
+        self._health.require_serving()  # Otherwise the replica may not know the current tokens.
         user, user_role = self._identify_user(request)
         if not any(map(user_role.permits_role, roles)):
             raise RequestError(

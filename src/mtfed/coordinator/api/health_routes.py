@@ -1,18 +1,14 @@
 """The unauthenticated endpoints for load balancers, Prometheus and `coordinator replace`."""
 
-import contextlib
-from collections.abc import Callable
-
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from mtfed.coordinator.alerts import AlertKind, Alerts
+from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
-from mtfed.protocol.errors import UnavailableError
 
 
 def create_health_routes(
@@ -24,19 +20,14 @@ def create_health_routes(
     metrics: Metrics,
     *,
     epoch: int,
-    require_availability: Callable[[], None],
 ) -> list[web.RouteDef]:
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
 
     async def get_readiness(request: web.Request) -> web.Response:
-        if health.is_ready and "metadata" in request.query:  # A restore asks only whether the cluster runs.
+        # A restore asks only whether the cluster runs.
+        if health.is_serving if "metadata" in request.query else health.is_ready:
             return web.Response(text="ready\n")
-        # The replica serves during a repair, but the operator must not yet take another one down.
-        if health.is_ready and AlertKind.MISSING_FILES not in alerts.messages:
-            with contextlib.suppress(UnavailableError):  # A gateway must avoid a replica that refuses sites.
-                require_availability()
-                return web.Response(text="ready\n")
         return web.Response(text="not ready\n", status=503)
 
     async def get_epoch(_: web.Request) -> web.Response:
@@ -45,7 +36,7 @@ def create_health_routes(
     async def get_metrics(_: web.Request) -> web.Response:
         metrics.set_gauges(
             ready=health.is_ready,
-            leader=health.is_ready and election.is_leader,
+            leader=health.is_serving and election.is_leader,
             alerts=len(alerts.messages) + len(alerts.task_messages) + len(alerts.site_messages),
             free_disk_bytes=health.free_disk_bytes,
             certificate_remaining_seconds=get_remaining_validity(credentials.certificate).total_seconds(),

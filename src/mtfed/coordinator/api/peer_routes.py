@@ -13,7 +13,6 @@ from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.rounds.collection import SUMMARIZE_UPDATES, BatchRequest, UpdateBatch, UpdateCollector
 from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.coordinator.rounds.site_monitor import REPORT_LIVENESS, SiteMonitor
-from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 
@@ -26,16 +25,16 @@ def create_peer_routes(
     collector: UpdateCollector,
     ingests: Sequence[Ingest],
 ) -> list[web.RouteDef]:
-    async def get_status(_: Empty) -> ReplicaStatus:
-        return health.get_status()
+    async def get_status(_: Empty) -> peer_api.PeerStatus:
+        return health.get_peer_status()
 
     async def probe_disk(_: Empty) -> Empty:
-        health.require_ready()
+        health.require_serving()
         await asyncio.shield(disk_monitor.start_probe())
         return Empty()
 
     async def summarize_updates(request: BatchRequest) -> UpdateBatch:
-        health.require_ready()
+        health.require_serving()
         return await collector.summarize_updates(request)
 
     async def read_upload(request: peer_api.UploadRangeRequest) -> peer_api.UploadRange:

@@ -135,14 +135,14 @@ class SiteRoutes:
         if request.protocol_version != str(PROTOCOL_VERSION):
             await self._record_protocol_mismatch(request)
             raise serving.create_mismatch_error(request.protocol_version)
-        self._health.require_ready()
+        self._health.require_serving()
         require_availability(self._replicator.blobs, self._peers, self._monitor)
         return parse_caller(request, site_api.Caller)
 
     async def _record_protocol_mismatch(self, request: SiteRequest) -> None:
         """Let the status name the caller and its release, if it is an enrolled site."""
         with contextlib.suppress(MtfedError):
-            self._health.require_ready()
+            self._health.require_serving()
             identity = parse_caller(request, site_api.CallerIdentity)
             await self._authenticator.authenticate_request(request, identity)
             self._monitor.record_protocol_mismatch(identity)
@@ -157,7 +157,7 @@ class SiteRoutes:
         return AuthenticatedSite(caller, public_key, connection)
 
     def _check_access(self, site_id: str) -> None:
-        self._health.require_ready()
+        self._health.require_serving()
         self._authenticator.get_site(site_id)
 
     async def _synchronize_view(self, site: AuthenticatedSite) -> None:

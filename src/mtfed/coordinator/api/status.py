@@ -209,19 +209,32 @@ class StatusReporter:
         )
 
     async def list_replicas(self) -> list[ReplicaStatus]:
-        return await asyncio.gather(*map(self._get_replica_status, self._peers.get_addresses()))
+        """A replica is drained only if all others that answer have recorded it, as their restart needs."""
+        addresses, markers = self._peers.get_addresses(), self._health.get_peer_status().drain_markers
+        names = [address.name for address in addresses if address.name not in markers]
+        answers = [item for item in await asyncio.gather(*map(self._fetch_peer_status, names)) if item]
+        statuses = {item.status.address.name: item.status for item in answers}
 
-    async def _get_replica_status(self, address: ReplicaAddress) -> ReplicaStatus:
-        if address.name == self._peers.name:
-            return self._health.get_status()
-        if address.name in self._health.drained_names:
-            return ReplicaStatus(address=address, state="drained", is_leader=False)
+        def describe_stopped_replica(address: ReplicaAddress) -> ReplicaStatus:
+            drain_id = markers.get(address.name)
+            is_drained = drain_id and all(
+                item.drain_markers.get(address.name) == drain_id for item in answers
+            )
+            return ReplicaStatus(
+                address=address, state="drained" if is_drained else "unreachable", is_leader=False
+            )
+
+        return [statuses.get(address.name) or describe_stopped_replica(address) for address in addresses]
+
+    async def _fetch_peer_status(self, name: str) -> peer_api.PeerStatus | None:
+        if name == self._peers.name:
+            return self._health.get_peer_status()
         try:
             return await self._peers.call_endpoint(
-                address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
+                name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
             )
         except UnavailableError:
-            return ReplicaStatus(address=address, state="unreachable", is_leader=False)
+            return None
 
 
 def _add_replicas(status: ClusterStatus, replicas: Sequence[ReplicaStatus]) -> ClusterStatus:

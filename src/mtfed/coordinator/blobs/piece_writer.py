@@ -69,6 +69,9 @@ class PieceWriter:
                 for write, outcome in zip(writes, outcomes, strict=True)
                 if write.key and not isinstance(outcome, MtfedError)
             )
+        for write, outcome in zip(writes, outcomes, strict=True):
+            if isinstance(outcome, StorageError):
+                self.blobs.record_failed_write(write.offset + len(write.data))
         return outcomes
 
     async def _write_batch(self, items: list[tuple[PieceWrite, RoundPlan]]) -> list[_Outcome]:

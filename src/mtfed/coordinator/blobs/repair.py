@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,6 +19,8 @@ from mtfed.storage import records
 from mtfed.storage.blobs import get_blob_path
 
 _CHECK_BATCH_SIZE = 128
+_FETCH_TIMEOUT_SECONDS = 5.0
+"""A round commits once a majority has its blobs, so any other replica lacks them for a moment."""
 
 
 @dataclass
@@ -33,6 +36,15 @@ class BlobRepair:
     Each blob has its file's identity, because the disk can be exchanged before the next call.
     """
     _lost_keys: list[BlobKey] = field(default_factory=list)
+    incomplete_since: float | None = None
+    """When `repair_round` found a blob missing. Its caller resets it once it has repaired every round."""
+
+    def require_complete_blobs(self) -> None:
+        """Raise `UnavailableError` while this replica lacks blobs that a peer may have."""
+        if message := self._alerts.messages.get(AlertKind.MISSING_FILES):
+            raise UnavailableError(message)
+        if self.incomplete_since and time.monotonic() - self.incomplete_since > _FETCH_TIMEOUT_SECONDS:
+            raise UnavailableError("the replica has not yet fetched the blobs of every finished round")
 
     async def repair_all_blobs(self) -> None:
         """Hash every blob that this replica must keep, and fetch those that are missing or corrupt.
@@ -84,12 +96,16 @@ class BlobRepair:
         """Call it before a catch-up, which replaces `repair_missing_files`."""
         await asyncio.to_thread(self._replicator.blobs.take_missing_paths)
         self._alerts.update_alert(AlertKind.MISSING_FILES, None)
+        self.incomplete_since = None
 
     async def repair_round(self, result: RoundResult) -> None:
         """Fetch the blobs of a finished round that were pushed to all replicas, but missed this one."""
-        if lost_keys := await self._replicator.repair_blobs(
-            records.list_result_blobs(result), verifies_hash=False
-        ):
+        keys = [
+            key for key in records.list_result_blobs(result) if not self._replicator.blobs.contains_blob(key)
+        ]
+        if keys and self.incomplete_since is None:
+            self.incomplete_since = time.monotonic()
+        if lost_keys := await self._replicator.repair_blobs(keys):
             self._set_lost_blobs([*self._lost_keys, *lost_keys])
         elif result.plan_hash and self._retention.has_retained_payloads(result):
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs it.

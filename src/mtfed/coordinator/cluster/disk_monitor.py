@@ -1,4 +1,4 @@
-"""Detects that this replica's disk is much slower than those of a majority, which can then work without it.
+"""Detects that this replica's disk refuses writes, or is much slower than those of a majority.
 
 The comparison is relative, so a load or a storage system that slows all replicas changes nothing.
 """
@@ -40,6 +40,17 @@ class DiskMonitor:
             self._probe = create_shared_task(asyncio.to_thread(self._blobs.flush_probe_file))
             self._probe_started_at = time.monotonic()
         return self._probe
+
+    async def monitor_writes(self) -> NoReturn:
+        """Maintain `BlobStore.probe_failure`."""
+        while True:
+            if await asyncio.to_thread(self._blobs.is_probe_due):
+                await asyncio.wait([self.start_probe()])
+            await asyncio.sleep(_INTERVAL_SECONDS)
+
+    def require_writable_disk(self) -> None:
+        if failure := self._blobs.probe_failure:
+            raise UnavailableError(f"replica {self._peers.name} cannot store blobs: {failure}")
 
     async def monitor_disk(self) -> NoReturn:
         """Maintain `BlobStore.is_slow`. No probe runs until the write of a blob has been slow."""

@@ -60,11 +60,17 @@ class UploadRange(Struct, frozen=True, kw_only=True):
     """The first bytes of the range, unverified."""
 
 
+class PeerStatus(Struct, frozen=True, kw_only=True):
+    status: ReplicaStatus
+    drain_markers: dict[Name, str]
+    """The drains that the replica has recorded: the ID of each, by the drained replica's name."""
+
+
 SELECT_KNOWN_BLOBS = Endpoint("/v1/peer/known-blobs", BlobKeys, BlobKeys)
 READ_UPLOAD = Endpoint("/v1/peer/upload", UploadRangeRequest, UploadRange)
 """The bytes are empty unless the replica has the site's unfinished upload up to `end_offset`."""
 STORE_PIECES = Endpoint("/v1/peer/pieces", StorePiecesRequest, StorePiecesResponse)
-GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
+GET_STATUS = Endpoint("/v1/peer/status", Empty, PeerStatus)
 PROBE_DISK = Endpoint("/v1/peer/disk-probe", Empty, Empty)
-"""A ready replica answers once it has flushed a small file."""
+"""A serving replica answers once it has flushed a small file."""
 BLOB_PATH = "/v1/peer/blobs/{key}"

@@ -6,7 +6,7 @@ corrupt) disk at one time. A disk is faulty until its replica has rejoined.
 
 import collections
 import enum
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from mtfed.protocol.base import Digest, Name, Struct, encode, hash_bytes
@@ -93,19 +93,59 @@ def list_drained_names(reports: Sequence[ReplicaReport]) -> list[str]:
     return sorted(report.attempt.name for report in reports if report.role is Role.DRAINED)
 
 
-def is_marker_confirmed(
-    name: str, attempt_id: str | None, peer_reports: Sequence[ReplicaReport], replica_count: int
-) -> bool:
-    """Whether a majority of all replicas runs and has this marker for `name`, or none if it is None.
+def select_confirmed_markers(
+    peer_reports: Sequence[ReplicaReport], replica_count: int
+) -> dict[str, str] | None:
+    """Return the markers that a running majority of all replicas has, or None if no majority runs.
 
-    A member may start beside a quorum only once None is confirmed for its own name. One of those disks is
-    then intact, and prevents every cold start without this replica. It keeps only its confirmed markers,
-    because a rollback may have brought back others.
+    A stopped member replaces its own by these: a rollback may have brought back some, and it may have
+    missed a drain.
     """
-    count = sum(
-        report.role.is_voting and report.drain_markers.get(name) == attempt_id for report in peer_reports
+    voters = [report for report in peer_reports if report.role.is_voting]
+    if len(voters) < (majority := get_majority(replica_count)):
+        return None
+    counts = collections.Counter(marker for report in voters for marker in report.drain_markers.items())
+    return {name: drain_id for (name, drain_id), count in counts.items() if drain_id and count >= majority}
+
+
+def is_drain_ended(
+    name: str, earlier_reports: Sequence[ReplicaReport], reports: Sequence[ReplicaReport], replica_count: int
+) -> bool:
+    """Whether two consecutive collections prove that a majority ran without a marker for `name` at once.
+
+    Only then may that member start beside a quorum. One of those disks stays intact, and prevents every cold
+    start without it. One collection is not enough: between two answers, the first peer can restart and adopt
+    the marker again. A running member adopts none, so equal attempts rule that out.
+    """
+
+    def select_attempt_ids(items: Sequence[ReplicaReport]) -> set[str]:
+        return {
+            item.attempt.attempt_id
+            for item in items
+            if item.role.is_voting and name not in item.drain_markers
+        }
+
+    return len(select_attempt_ids(earlier_reports) & select_attempt_ids(reports)) >= get_majority(
+        replica_count
     )
-    return count >= get_majority(replica_count)
+
+
+def is_return_deferred(
+    report: ReplicaReport, silent_markers: Mapping[str, str], peer_reports: Sequence[ReplicaReport]
+) -> bool:
+    """Whether a replica keeps its marker for the sender of `report`, which has missed a later drain.
+
+    Without the marker, a cold start would need the sender's view, and so the replica that is still drained.
+    The sender stays stopped until it has adopted that drain, which it can unless a peer lacks the marker too.
+    `silent_markers` are those of the drained replicas that have not reported a return.
+    """
+    peers = [item for item in peer_reports if item.role is not Role.DRAINED]
+    return report.role is Role.STOPPED and any(
+        name != report.attempt.name
+        and report.drain_markers.get(name) != drain_id
+        and all(item.drain_markers.get(name) == drain_id for item in peers)
+        for name, drain_id in silent_markers.items()
+    )
 
 
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:

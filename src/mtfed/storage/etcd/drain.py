@@ -36,6 +36,10 @@ class Drain:
         """Whether this process has been the replica's member, which a copy of its directory never is."""
         self.is_complete = False
 
+    @property
+    def is_requested(self) -> bool:
+        return self._is_requested.is_set()
+
     async def request_drain(self) -> None:
         """Return once the replica is drained. After an `UnavailableError` it stays or rejoins."""
         if not self._is_requested.is_set():

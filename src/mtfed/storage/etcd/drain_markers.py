@@ -1,12 +1,12 @@
 """The files in which a replica remembers that a peer is drained. journal/drain.md gives the protocol."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Literal
 
 from mtfed.protocol.base import Struct, decode, encode, hash_bytes
-from mtfed.protocol.errors import FormatError
+from mtfed.protocol.errors import FormatError, StorageError
 from mtfed.storage.files import synchronize_path, translate_write_errors, write_atomically
 
 
@@ -47,6 +47,15 @@ class DrainMarkers:
                 path.unlink(missing_ok=True)
                 synchronize_path(self._directory)
             del self.attempt_ids[name]
+
+    def replace_markers(self, attempt_ids: Mapping[str, str]) -> None:
+        """Delete the others first, so that an outdated marker is never stored beside a later drain's."""
+        for name, attempt_id in list(self.attempt_ids.items()):
+            if attempt_ids.get(name) != attempt_id:
+                self.delete_marker(name)
+        for name, attempt_id in attempt_ids.items():
+            with contextlib.suppress(StorageError):  # `mtfed status` then does not show the drain.
+                self.add_marker(name, attempt_id)
 
     def _get_path(self, name: str) -> Path:
         return self._directory / f"drained-{hash_bytes(name.encode())[:16]}"

@@ -19,7 +19,7 @@ from mtfed.protocol.cluster import AddressBook, ReplicaAddress, ReplicaConfigura
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, StorageError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
-from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_report
+from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_report, is_return_deferred
 from mtfed.storage.etcd.drain_markers import DrainMarkers
 from mtfed.storage.etcd.gateway import Gateway
 
@@ -27,7 +27,7 @@ _TIMEOUT_SECONDS = 3.0
 
 
 class PeerState(Struct, frozen=True, kw_only=True):
-    format_version: Literal[4] = 4
+    format_version: Literal[5] = 5
     """Replicas of different versions would start by different rules."""
     federation_id: str
     epoch: PositiveCount
@@ -69,6 +69,8 @@ class ReportExchange:
         self._report: ReplicaReport | None = None
         self._markers = markers
         self._undrained_report_counts: Counter[str] = Counter()
+        self._ended_drain_ids: dict[str, str] = {}
+        """By peer name, its marker at its last report that was not `DRAINED`."""
         self.route = web.post(EXCHANGE_REPORTS.path, self._handle_exchange)
         self._configuration = configuration
         self._get_addresses = get_addresses
@@ -180,13 +182,13 @@ class ReportExchange:
         """Also update the peer's marker.
 
         Only the answer from the peer's address adds one, and only if no other report came in the meantime,
-        which may be the newer one. A stopped member adds none, because its other markers may be outdated.
+        which may be the newer one. A stopped member adds none here: its other markers may be outdated.
         """
         previous_count = self._undrained_report_counts[address.name]
         if isinstance(report := await self._fetch_report(address), str):
             return report
         if report.role is not Role.DRAINED:
-            self._record_undrained_report(address.name)
+            self._record_undrained_report(report)
         elif (
             previous_count == self._undrained_report_counts[address.name]
             and self._report is not None
@@ -196,8 +198,15 @@ class ReportExchange:
                 self._markers.add_marker(address.name, report.attempt.attempt_id)
         return report
 
-    def _record_undrained_report(self, name: str) -> None:
+    def _record_undrained_report(self, report: ReplicaReport) -> None:
+        name, markers = report.attempt.name, self._markers.attempt_ids
         self._undrained_report_counts[name] += 1
+        if name not in markers:
+            return
+        self._ended_drain_ids[name] = markers[name]
+        silent_markers = dict(markers.items() - self._ended_drain_ids.items())
+        if is_return_deferred(report, silent_markers, self.last_reports.reports[1:]):
+            return
         with contextlib.suppress(StorageError):  # The marker stays in the report, and the peer waits.
             self._markers.delete_marker(name)
 
@@ -235,7 +244,7 @@ class ReportExchange:
             elif caller.report.role is Role.DRAINED:
                 self._start_callback(caller.name)
             else:
-                self._record_undrained_report(caller.name)
+                self._record_undrained_report(caller.report)
                 if caller.report.role is Role.STOPPED and self._report and self._report.role is Role.LEADER:
                     self._start_callback(caller.name)
         return web.Response(body=encode(self._get_own_state(caller.name)), content_type=CONTENT_TYPE)
