@@ -2,17 +2,12 @@
 
 import contextlib
 
-import pytest
-
 from mtfed.protocol.errors import RequestError
 from mtfed.protocol.masking import MINIMUM_MASKED_SITE_COUNT
 from tests.admin.commands import read_json, run_command
 from tests.admin.test_site_keys import restore_backup
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="admin/ has no record of an operator's invitation"
-)
 async def test_a_site_that_an_operator_invited_after_the_backup_still_counts_toward_the_masks(
     start_cluster, small_cohort, tmp_path, monkeypatch
 ):

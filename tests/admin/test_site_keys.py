@@ -299,7 +299,7 @@ async def test_a_restore_refuses_an_altered_record_of_a_revocation(cluster, old,
     await cluster.admin.revoke_site("alpha")
     (path,) = AdminDirectory(cluster.admin_directory).revocation_directory.iterdir()
     if not has_checksum:  # As release 0.4.0 stores it.
-        path.write_text(path.read_text().partition("#")[0].replace("version = 4", "version = 2"))
+        path.write_text(path.read_text().partition("[position]")[0].replace("version = 5", "version = 2"))
     path.write_text(path.read_text(), newline="\r\n")
     assert await is_revoked_by_restore(cluster, dump)
     path.write_text(path.read_text().replace(old, new))

@@ -142,11 +142,18 @@ class AdminClient(Archive):
         async with self._invitation_slots, lock_invitations(directory, hashes.keys()):
             records = [prepare_invitation_record(directory, *item) for item in hashes.items()]
             request = admin_api.InviteRequest(token_hashes=dict(hashes))
-            round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
+            result = await self.execute_command(admin_api.INVITE, request)
             with report_unsaved_invitations(hashes):
                 await call_in_threads(
                     functools.partial(record_invitation, directory),
-                    [replace(item, round_number=max(round_number, item.round_number)) for item in records],
+                    [
+                        replace(
+                            item,
+                            round_number=max(result.last_round_number, item.round_number),
+                            position=result.position,
+                        )
+                        for item in records
+                    ],
                 )
 
     async def void_invitation(self, site_id: str) -> None:
@@ -157,7 +164,9 @@ class AdminClient(Archive):
         """The record precedes the command, so that a restore undoes no revocation of unknown outcome."""
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id), forgets=forgets)
         revocation = Revocation(
-            site_id=site_id, round_number=(await self.get_status(site_count=0)).last_round_number
+            site_id=site_id,
+            round_number=(await self.get_status(site_count=0)).last_round_number,
+            position=await self.call_endpoint(commands.GET_POSITION, Empty()),
         )
         try:
             restore_record = record_pending_revocation(self.directory, revocation, forgets=forgets)
@@ -167,14 +176,15 @@ class AdminClient(Archive):
                 f"with a writable administration directory. Cause: {error}"
             ) from error
         try:
-            round_number = (await self.execute_command(admin_api.REVOKE, request)).last_round_number
+            result = await self.execute_command(admin_api.REVOKE, request)
         except UnknownOutcomeError:
             raise
         except MtfedError:
             restore_record()
             raise
-        with contextlib.suppress(StorageError):  # The pending record differs only in its round number.
-            record_revocation(self.directory, replace(revocation, round_number=round_number), forgets=forgets)
+        revocation = replace(revocation, round_number=result.last_round_number, position=result.position)
+        with contextlib.suppress(StorageError):  # The pending record is only dated a little earlier.
+            record_revocation(self.directory, revocation, forgets=forgets)
 
     async def pause_training(self) -> None:
         await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
@@ -371,7 +381,7 @@ class AdminClient(Archive):
                     await asyncio.sleep(random.uniform(0, seconds))
                     self._position = None
         assert response.result is not None
-        return response.result
+        return replace(response.result, position=position)
 
     async def _cancel_command(
         self, header: commands.CommandHeader, error: MtfedError

@@ -13,7 +13,7 @@ from mtfed.admin.accounts import restore_accounts
 from mtfed.admin.backup import OfflineArchive, list_temporary_blobs
 from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
-from mtfed.admin.revocations import reapply_revocations
+from mtfed.admin.revocations import OperatorDirectory, reapply_revocations
 from mtfed.admin.rotation import finish_published_rotation
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import (
@@ -40,6 +40,7 @@ async def restore_cluster(
     output_directory: Path,
     *,
     addresses: Sequence[ReplicaAddress] = (),
+    operators: Sequence[OperatorDirectory] = (),
     minimum_epoch: int = 1,
     is_drill: bool = False,
     reason: str = "",
@@ -48,7 +49,7 @@ async def restore_cluster(
 
     `addresses` defaults to the current ones. The epoch is above every epoch in `archive` and in
     admin.toml, which records it before any directory of that epoch exists. A drill leaves `admin_directory`
-    unchanged, and gets its own, without the private keys.
+    unchanged, and gets its own, without the private keys. The records of `operators` count like its own.
     """
     admin = AdminDirectory(admin_directory)
     admin.read_configuration()  # Fails before `lock_directory` would create a mistyped directory.
@@ -70,9 +71,11 @@ async def restore_cluster(
         trust_chain = admin.merge_trust_chain(seed.get_trust_chain(archive.dump))
         finish_published_rotation(admin, trust_chain, is_drill=is_drill)
         dump = await _renew_signatures(archive, admin, trust_chain.latest)
-        dump = restore_accounts(admin, dump, epoch=configuration.epoch, reason=reason)
+        dump = restore_accounts(
+            admin, dump, trust_chain=trust_chain, epoch=configuration.epoch, reason=reason
+        )
         restored_dump, new_blobs = seed.create_restored_dump(
-            reapply_revocations(admin, dump), epoch=configuration.epoch, trust_chain=trust_chain
+            reapply_revocations(admin, dump, operators), epoch=configuration.epoch, trust_chain=trust_chain
         )
         names = [address.name for address in configuration.replicas]
         if is_drill:

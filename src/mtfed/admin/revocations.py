@@ -1,6 +1,7 @@
-"""The administration directory's own record of revocations and invitations.
+"""The record of revocations and invitations in the directory of the administrator or operator who made them.
 
-Each may have invalidated a site's key, and a restore of an older backup must not undo that.
+Each may have invalidated a site's key, and a restore of an older backup must not undo that. The cluster's log
+orders them: a record follows a site's `access_position` if and only if that site's record lacks it.
 """
 
 import asyncio
@@ -8,15 +9,16 @@ import contextlib
 import functools
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from mtfed.admin.directory import AdminDirectory
 from mtfed.protocol.base import Count, Digest, Name, Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
+from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.storage.files import (
@@ -27,11 +29,11 @@ from mtfed.storage.files import (
     write_atomically,
 )
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
-from mtfed.storage.seed import get_round, get_sites
+from mtfed.storage.seed import get_accounts, get_round, get_sites
 
 
 class Revocation(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3, 4] = 4
+    format_version: Literal[1, 2, 3, 4, 5] = 5
     site_id: Name
     round_number: Count
     """The cluster's last round just after the revocation. Round numbers also rise across epochs."""
@@ -41,6 +43,8 @@ class Revocation(Struct, frozen=True, kw_only=True):
     """From version 3: set if that invitation was unreadable. Only an invitation with this ID is later."""
     forgetting_round_number: Count | None = None
     """From version 4: the `round_number` of the site's last revocation with `--forget`."""
+    position: LogPosition | None = None
+    """From version 5: that of the command's header."""
 
     def follows_invitation(self, invitation: "IssuedInvitation") -> bool:
         if self.revocation_id not in (None, invitation.preceding_revocation_id):
@@ -51,15 +55,24 @@ class Revocation(Struct, frozen=True, kw_only=True):
 class IssuedInvitation(Struct, frozen=True, kw_only=True):
     """A site's newest invitation."""
 
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     site_id: Name
     round_number: Count
     token_hash: Digest
     earlier_token_hashes: tuple[Digest, ...] = ()
     """From version 2. They identify an outdated record of the site, even with a higher round number."""
     preceding_revocation_id: str | None = None
+    position: LogPosition | None = None
+    """From version 4: that of the command's header."""
 
 
+class OperatorDirectory(NamedTuple):
+    name: str
+    directory: AdminDirectory
+    is_revoked: bool
+
+
+_AccessChange = Revocation | IssuedInvitation
 _RecordT = TypeVar("_RecordT", Revocation, IssuedInvitation)
 _CHECKSUM_PREFIX = "# checksum: "
 _LOCK_TIMEOUT_SECONDS = 120.0
@@ -172,49 +185,95 @@ def list_valid_invitations(admin: AdminDirectory) -> list[IssuedInvitation]:
     ]
 
 
-def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDump:
+def reapply_revocations(
+    admin: AdminDirectory, dump: MetadataDump, operators: Sequence[OperatorDirectory] = ()
+) -> MetadataDump:
     """Return `dump` without the keys and invitations that may have been revoked or used since it was taken.
 
     A site that has enrolled since is left without a key, and registers it again with its enrollment proof.
     Any site may have spent its privacy budget since, so each counts as having registered.
     """
-    round_number = get_round(dump).round_number
+    round_number, accounts = get_round(dump).round_number, get_accounts(dump)
     settings = decode(dump.entries[SETTINGS_KEY], SettingsRecord)
-    dumped_sites = {site_id: site.pin_quorum_tasks(settings) for site_id, site in get_sites(dump).items()}
     sites = {
-        site_id: _apply_invitation(site, site.unused_token_hash) if site.unused_token_hash else site
-        for site_id, site in dumped_sites.items()
+        site_id: replace(
+            site.pin_quorum_tasks(settings), unused_token_hash=site.get_open_token_hash(accounts)
+        )
+        for site_id, site in get_sites(dump).items()
     }
-    token_hashes = {
-        name: site.unused_token_hash or site.used_token_hash for name, site in dumped_sites.items()
+    changes = _list_missing_changes(admin, sites, round_number)
+    for operator in operators:
+        operator_changes = _list_missing_changes(operator.directory, sites, round_number)
+        # A former operator can edit its files, which therefore only take access away.
+        changes += map(_convert_to_revocation, operator_changes) if operator.is_revoked else operator_changes
+    for directory in (admin, *(operator.directory for operator in operators)):
+        for revocation in _read_records(directory.revocation_directory, Revocation):
+            if (number := revocation.forgetting_round_number) is not None and number >= round_number:
+                settings = replace(settings, forgetting_count=settings.forgetting_count + 1)
+    newest_changes = {change.site_id: change for change in sorted(changes, key=_get_order)}
+    entries = {SETTINGS_KEY: encode(settings)}
+    # A site that `dump` lacks gets a record too, because the number of records decides the masking.
+    for site_id in sites.keys() | newest_changes.keys():
+        site = _restore_site(sites.get(site_id, SiteRecord()), newest_changes.get(site_id))
+        entries[SITE_PREFIX + site_id] = encode(replace(site, has_registered=True, is_spending_outdated=True))
+    return MetadataDump(entries=dump.entries | entries)
+
+
+def _list_missing_changes(
+    directory: AdminDirectory, sites: Mapping[str, SiteRecord], round_number: int
+) -> list[_AccessChange]:
+    """Return the directory's last change of each site, unless the dumped `sites` have it or a later one."""
+    invitations = {
+        item.site_id: item for item in _read_records(directory.invitation_directory, IssuedInvitation)
     }
+    records: list[_AccessChange] = [
+        *_read_records(directory.revocation_directory, Revocation),
+        *list_valid_invitations(directory),
+    ]
+    changes: list[_AccessChange] = []
+    for site_id, change in {item.site_id: item for item in records}.items():
+        if (site := sites.get(site_id)) is None:
+            changes.append(change)
+        elif change.position is None:
+            changes += _select_undated_change(change, invitations.get(site_id), site, round_number)
+        elif site.access_position is None or change.position > site.access_position:
+            changes.append(change)
+    return changes
+
+
+def _select_undated_change(
+    change: _AccessChange, invitation: IssuedInvitation | None, site: SiteRecord, round_number: int
+) -> list[_AccessChange]:
+    """Order a record of release 0.5.0 or earlier by its round and the tokens of `invitation`."""
+    token_hash = site.unused_token_hash or site.used_token_hash
+    own_hashes = (None, invitation.token_hash, *invitation.earlier_token_hashes) if invitation else ()
     # A cluster whose disks were rolled back reaches a later round without the changes that it has lost.
-    known_sites = {
-        item.site_id
-        for item in _read_records(admin.invitation_directory, IssuedInvitation)
-        if token_hashes.get(item.site_id) in (None, item.token_hash, *item.earlier_token_hashes)
-    }
-    invitations = {item.site_id: item for item in list_valid_invitations(admin)}
-    for revocation in _read_records(admin.revocation_directory, Revocation):
-        site_id = revocation.site_id
-        if (
-            revocation.forgetting_round_number is not None
-            and revocation.forgetting_round_number >= round_number
-        ):
-            settings = replace(settings, forgetting_count=settings.forgetting_count + 1)
-        is_in_force = site_id in known_sites and site_id not in invitations
-        # A site that `dump` lacks gets a record too, because the number of records decides the masking.
-        if revocation.round_number >= round_number or is_in_force or site_id not in sites:
-            sites[site_id] = sites.get(site_id, SiteRecord()).mark_revoked()
-    for site_id, invitation in invitations.items():
-        is_missing = site_id in known_sites and token_hashes.get(site_id) != invitation.token_hash
-        if invitation.round_number >= round_number or is_missing:
-            sites[site_id] = _apply_invitation(dumped_sites.get(site_id, SiteRecord()), invitation.token_hash)
-    entries = {
-        SITE_PREFIX + site_id: encode(replace(site, has_registered=True, is_spending_outdated=True))
-        for site_id, site in sites.items()
-    }
-    return MetadataDump(entries=dump.entries | entries | {SETTINGS_KEY: encode(settings)})
+    if token_hash in own_hashes and not site.is_revoked:
+        return [change] if isinstance(change, Revocation) or change.token_hash != token_hash else []
+    if change.round_number == round_number:  # Another directory's change may precede or follow it.
+        return [_convert_to_revocation(change)]
+    return [change] if change.round_number > round_number else []
+
+
+def _convert_to_revocation(change: _AccessChange) -> Revocation:
+    return Revocation(site_id=change.site_id, round_number=change.round_number, position=change.position)
+
+
+def _get_order(change: _AccessChange) -> tuple[LogPosition, int, bool]:
+    """A record without a position is of an earlier release. Where the order is unknown, a revocation wins."""
+    position = change.position or LogPosition(epoch=1, revision=0)
+    return position, change.round_number, isinstance(change, Revocation)
+
+
+def _restore_site(site: SiteRecord, change: _AccessChange | None) -> SiteRecord:
+    if isinstance(change, IssuedInvitation):
+        site = _apply_invitation(site, change.token_hash)
+    elif site.unused_token_hash:
+        site = _apply_invitation(site, site.unused_token_hash)
+    if isinstance(change, Revocation):
+        site = site.mark_revoked()
+    position = change.position if change else None
+    return replace(site, inviter_token_hash=None, access_position=position or site.access_position)
 
 
 def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
@@ -245,7 +304,7 @@ def _read_records(directory: Path, record_type: type[_RecordT]) -> Iterator[_Rec
     return (_read_record(path, record_type) for path in directory.glob("[!.]*.toml"))
 
 
-def _format_record(record: Revocation | IssuedInvitation) -> bytes:
+def _format_record(record: _AccessChange) -> bytes:
     document = format_toml(record)
     return document + f"\n{_CHECKSUM_PREFIX}{hash_bytes(document)}\n".encode()
 

@@ -55,9 +55,13 @@ async def rotate_token(admin_directory: Path, *, reason: str = "") -> tuple[list
             await rotation.synchronize_replicas()
             user_names += await revoke_foreign_users(rotation.client)
             async with lock_invitations(rotation.admin):
-                own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
+                own_hashes = {
+                    item.site_id: item.token_hash for item in list_valid_invitations(rotation.admin)
+                }
                 for site_id, site in get_sites(await rotation.client.dump_metadata()).items():
-                    if site.unused_token_hash not in {None, *own_hashes}:
+                    # Someone else has registered a token that was used already, or came from an account.
+                    is_own = site.unused_token_hash == own_hashes.get(site_id) != site.used_token_hash
+                    if site.unused_token_hash and (site.inviter_token_hash or not is_own):
                         await rotation.client.void_invitation(site_id)
                         site_ids.append(site_id)
             replace_durably(get_pending_path(path), path)

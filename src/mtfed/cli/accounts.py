@@ -71,11 +71,12 @@ def revoke_user(
     reason: ReasonOption = "",
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
-    """Make every replica refuse a user's token. The user's changes and invitations stay."""
+    """Make every replica refuse a user's token and unused invitations. The user's other changes stay."""
     from mtfed.admin import accounts
 
     run_with_client(admin_directory, lambda client: accounts.revoke_user(client, name), reason=reason)
-    print_line(f"Revoked {name}. That user's changes: mtfed admin history --user {shlex.quote(name)}")
+    print_line(f"Revoked {name}, and each unused invitation that this user has issued.")
+    print_line(f"That user's changes: mtfed admin history --user {shlex.quote(name)}")
 
 
 def show_history(

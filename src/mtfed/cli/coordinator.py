@@ -21,7 +21,6 @@ from mtfed.cli.admin import print_start_commands
 from mtfed.cli.output import JsonOption, OutputDirectoryOption, print_json, print_line, show_progress
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.roles import Role
 from mtfed.runtime.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -36,6 +35,14 @@ EpochOption = Annotated[
         min=1,
         max=99_999,
         help="The lowest acceptable new epoch. Set it if the admin directory is a copy older than a restore.",
+    ),
+]
+OperatorDirectoriesOption = Annotated[
+    list[Path] | None,
+    typer.Option(
+        "--operator-directory",
+        help="An operator's current directory, for its revocations and invitations. Repeatable.",
+        show_default="where `user add` wrote it",
     ),
 ]
 
@@ -101,6 +108,7 @@ async def restore_backup(
     output_directory: OutputDirectoryOption,
     replica_texts: ReplicasOption = None,
     minimum_epoch: EpochOption = 1,
+    operator_directories: OperatorDirectoriesOption = None,
     is_drill: Annotated[
         bool, typer.Option("--drill", help="Only test the backup. It is implied while the cluster runs.")
     ] = False,
@@ -115,7 +123,14 @@ async def restore_backup(
 
     archive = open_backup(backup_directory)
     await _start_epoch(
-        archive, admin_directory, output_directory, replica_texts, minimum_epoch, reason, is_drill=is_drill
+        archive,
+        admin_directory,
+        output_directory,
+        replica_texts,
+        minimum_epoch,
+        operator_directories,
+        reason,
+        is_drill=is_drill,
     )
 
 
@@ -132,6 +147,7 @@ async def recover_from_survivors(
     ] = None,
     replica_texts: ReplicasOption = None,
     minimum_epoch: EpochOption = 1,
+    operator_directories: OperatorDirectoriesOption = None,
     accepts_data_loss: Annotated[
         bool, typer.Option("--accept-data-loss", help="Do not ask for confirmation.")
     ] = False,
@@ -174,7 +190,13 @@ async def recover_from_survivors(
         if not accepts_data_loss:
             typer.confirm("Is the majority permanently lost, and do you accept these risks?", abort=True)
         await _start_epoch(
-            recovery.archive, admin_directory, output_directory, replica_texts, minimum_epoch, reason
+            recovery.archive,
+            admin_directory,
+            output_directory,
+            replica_texts,
+            minimum_epoch,
+            operator_directories,
+            reason,
         )
 
 
@@ -184,23 +206,27 @@ async def _start_epoch(
     output_directory: Path,
     replica_texts: list[str] | None,
     minimum_epoch: int,
+    operator_directories: list[Path] | None,
     reason: str,
     *,
     is_drill: bool = False,
 ) -> None:
+    from mtfed.admin.accounts import find_operator_directories, list_operator_names
     from mtfed.admin.addresses import parse_addresses
     from mtfed.admin.client import AdminClient
     from mtfed.admin.restore import restore_cluster
-    from mtfed.storage.seed import get_accounts, get_tags
+    from mtfed.storage.seed import get_tags
 
     async with AdminClient(admin_directory, timeout_seconds=0, reason=reason) as client:
         is_drill = is_drill or await client.is_cluster_ready()
+    operators = find_operator_directories(client.directory, archive.dump, operator_directories or [])
     with show_progress() as archive.report_progress:
         configuration = await restore_cluster(
             archive,
             admin_directory,
             output_directory,
             addresses=parse_addresses(replica_texts or []),
+            operators=operators,
             minimum_epoch=minimum_epoch,
             is_drill=is_drill,
             reason=reason,
@@ -223,10 +249,16 @@ async def _start_epoch(
         print_line(f"The tags are again: {tags}.")
         print_line("Move or delete any that you changed since, because `mtfed serve --tag` follows them.")
     print_line(f"The keys that were revoked or replaced with {admin_directory} stay invalid.")
-    if names := [
-        name for name, item in get_accounts(archive.dump).users.items() if item.role is Role.OPERATOR
-    ]:
-        print_line(f"Have each operator repeat later revocations and key replacements: {', '.join(names)}.")
+    for operator in operators:
+        print_line(f"So do those of {operator.name} that {operator.directory.root} has a record of.")
+    # The directory that `user add` wrote may be only the original of the copy that its operator uses.
+    current_names = {item.name for item in operators if item.directory.root in (operator_directories or [])}
+    if names := sorted(set(list_operator_names(client.directory, archive.dump).values()) - current_names):
+        print_line(
+            "A key is valid again if one of these operators has since revoked or replaced it from any other "
+            f"directory: {', '.join(names)}. Before you start a replica, repeat this command with "
+            "--operator-directory for each such directory."
+        )
     print_line(
         f"Each site's operator then runs: mtfed site accept-epoch {configuration.epoch} --state-directory DIR"
     )

@@ -22,7 +22,7 @@ COMMAND_HEADER = "Mtfed-Command"
 CommandId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 
 
-class LogPosition(Struct, frozen=True, kw_only=True):
+class LogPosition(Struct, frozen=True, kw_only=True, order=True):
     """Each epoch has its own log."""
 
     epoch: PositiveCount
@@ -56,6 +56,8 @@ class CommandResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     last_round_number: Count = 0
     """At the time of the response, and so after the change. A restore compares it with the backup's."""
+    position: LogPosition | None = None
+    """The client adds the header's. It precedes the command, and follows each earlier conflicting one."""
     excluded_sites: tuple[Name, ...] = ()
     former_tag_version: Count | None = None
     evaluation_number: Count = 0

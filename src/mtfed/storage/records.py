@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, UnsetType, msgpack
 from msgspec.structs import replace
 
-from mtfed.protocol.accounts import Author, ChangeRecord
+from mtfed.protocol.accounts import Accounts, Author, ChangeRecord
 from mtfed.protocol.base import (
     Count,
     Digest,
@@ -222,6 +222,10 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None
     """The token that registered `public_key`, kept so that the enrollment can be retried or reinstated."""
+    inviter_token_hash: Digest | None = None
+    """That of the account that issued `unused_token_hash`. None for the administration token."""
+    access_position: LogPosition | None = None
+    """The position at which the last invitation or revocation was computed. None up to release 0.5.0."""
     has_registered: bool | None = None
     """Whether the site may ever have sent label counts. None before enrollment, and up to release 0.2.0."""
     budget_spending: BudgetSpending | None = None
@@ -242,6 +246,11 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def has_departed(self) -> bool:
         """Whether the site is in no round until it enrolls again."""
         return self.is_revoked or self.is_suspended
+
+    def get_open_token_hash(self, accounts: Accounts) -> Digest | None:
+        """Return the hash of the token that can enroll the site. An invitation ends with its account."""
+        inviter_hashes = {None, *(account.token_hash for account in accounts.users.values())}
+        return self.unused_token_hash if self.inviter_token_hash in inviter_hashes else None
 
     def list_lost_tasks(self) -> set[str]:
         """Return the tasks that the site has stopped training without giving a reason."""

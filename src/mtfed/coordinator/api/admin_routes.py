@@ -50,9 +50,7 @@ class AdminRoutes:
         create_route = self._access.create_query_route
         blob_path = admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN)
         return [
-            self._create_command_route(
-                admin_api.INVITE, changes.invite_sites, list_site_ids=lambda request: request.token_hashes
-            ),
+            self._access.create_route(admin_api.INVITE, self._invite_sites),
             self._create_command_route(
                 admin_api.REVOKE, changes.revoke_site, list_site_ids=lambda request: [request.site_id]
             ),
@@ -91,14 +89,33 @@ class AdminRoutes:
         maximum_size: int | None = None,
     ) -> web.RouteDef:
         async def execute_command(message: RequestT, request: web.Request) -> commands.CommandResponse:
-            return await self._commands.execute_command(
-                commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, "")),
-                lambda: create_change(self._view, message),
-                site_ids=list_site_ids(message),
-                authorize=lambda: self._access.authorize_request(request, *endpoint.roles),
+            return await self._execute_command(
+                request, endpoint.roles, lambda: create_change(self._view, message), list_site_ids(message)
             )
 
         return self._access.create_route(endpoint, execute_command, maximum_size=maximum_size)
+
+    async def _execute_command(
+        self,
+        request: web.Request,
+        roles: Collection[Role],
+        create_change: Callable[[], Awaitable[Change]],
+        site_ids: Collection[str],
+    ) -> commands.CommandResponse:
+        return await self._commands.execute_command(
+            commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, "")),
+            create_change,
+            site_ids=site_ids,
+            authorize=lambda: self._access.authorize_request(request, *roles),
+        )
+
+    async def _invite_sites(
+        self, message: admin_api.InviteRequest, request: web.Request
+    ) -> commands.CommandResponse:
+        roles = admin_api.INVITE.roles
+        account = self._view.accounts.users.get(self._access.authorize_request(request, *roles).user)
+        create_change = functools.partial(changes.invite_sites, self._view, message, account)
+        return await self._execute_command(request, roles, create_change, message.token_hashes)
 
     async def _request_evaluation(self, view: ClusterView, request: admin_api.EvaluateRequest) -> Change:
         latest = await self._history.get_manifest(view.round.latest)

@@ -12,7 +12,6 @@ from mtfed.coordinator.cluster.peer_api import PROBE_DISK
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.admin_api import DRAIN, DrainRequest
-from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.membership import KEY_PREFIX
@@ -59,8 +58,9 @@ def create_drain_route(
             claims = (await view.store.get_range(_CLAIM_KEY)).entries
             await require_ready_majority()
             assert health.supervisor is not None, "a replica with SQLite has no peers"
-            position = LogPosition(epoch=view.federation.epoch, revision=view.revision)
-            puts = encode_change(author, f"asked {name} to drain", position=position, command_id=name)
+            puts = encode_change(
+                author, f"asked {name} to drain", position=view.get_position(), command_id=name
+            )
             health.is_drain_claimed = True
             try:
                 conditions = {_CLAIM_KEY: claims[0].revision if claims else ABSENT}

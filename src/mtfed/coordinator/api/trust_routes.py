@@ -9,7 +9,6 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import trust
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
-from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.storage.records import ROUND_KEY, TRUST_KEY, encode_change
@@ -73,8 +72,7 @@ def create_trust_routes(
         while record not in view.trust.records:
             check_record(record)
             chain = trust.TrustChain(records=(*view.trust.records, record))
-            position = LogPosition(epoch=view.federation.epoch, revision=view.revision)
-            puts = encode_change(author, describe_rotation(record), position=position)
+            puts = encode_change(author, describe_rotation(record), position=view.get_position())
             conditions = view.get_conditions(TRUST_KEY, ROUND_KEY)
             await view.commit_transaction(conditions=conditions, puts=puts | {TRUST_KEY: encode(chain)})
         return Empty()

@@ -12,6 +12,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.accounts import (
     ADMINISTRATOR_NAME,
     MAXIMUM_ACCOUNT_COUNT,
+    Account,
     Accounts,
     AddUserRequest,
     RevokeUserRequest,
@@ -41,10 +42,16 @@ _KEY_OVERHEAD_SIZE = 256
 """In bytes. It bounds the framing and the checksum of a key's operations, and its share of the log's."""
 
 
-async def invite_sites(view: ClusterView, request: InviteRequest) -> Change:
+async def invite_sites(view: ClusterView, request: InviteRequest, account: Account | None = None) -> Change:
+    """The invitations end with `account`, which is None for the administration token."""
     puts = {
         SITE_PREFIX + site_id: encode(
-            replace(view.sites.get(site_id, SiteRecord()), unused_token_hash=token_hash)
+            replace(
+                view.sites.get(site_id, SiteRecord()),
+                unused_token_hash=token_hash,
+                inviter_token_hash=account.token_hash if account else None,
+                access_position=view.get_position(),
+            )
         )
         for site_id, token_hash in request.token_hashes.items()
     }
@@ -60,7 +67,7 @@ async def invite_sites(view: ClusterView, request: InviteRequest) -> Change:
 async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
     if (site := view.sites.get(request.site_id)) is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"site {request.site_id} was never invited")
-    site = site.pin_quorum_tasks(view.settings).mark_revoked()
+    site = replace(site.pin_quorum_tasks(view.settings).mark_revoked(), access_position=view.get_position())
     puts = {SITE_PREFIX + request.site_id: encode(replace(site, revoked_at=site.revoked_at or time.time()))}
     if request.forgets:
         puts[SETTINGS_KEY] = encode(

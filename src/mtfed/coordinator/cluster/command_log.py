@@ -59,7 +59,7 @@ class CommandLog:
         self._committer: asyncio.Task[None] | None = None
 
     def get_position(self) -> LogPosition:
-        return LogPosition(epoch=self._view.federation.epoch, revision=self._view.revision)
+        return self._view.get_position()
 
     async def execute_command(
         self,

@@ -11,14 +11,14 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.signing import create_enrollment_statement, verify_signature
 from mtfed.protocol.site_api import BudgetSpending, EnrollRequest, RegisterTasksRequest, ReinstateRequest
-from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SiteRecord
+from mtfed.storage.records import ACCOUNTS_KEY, SETTINGS_KEY, SITE_PREFIX, SiteRecord
 
 
 async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -> None:
     token_hash = hash_bytes(request.token)
 
     def register_key(site: SiteRecord) -> SiteRecord:
-        if token_hash == site.unused_token_hash:
+        if token_hash == site.get_open_token_hash(view.accounts):
             was_enrolled = bool(site.used_token_hash or site.label_counts)
             # A site that did not count toward an added task counts only once it registers it.
             unchecked_tasks = site.get_quorum_tasks(view.settings).unchecked
@@ -32,6 +32,7 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
                 ),
                 revoked_at=None,
                 unused_token_hash=None,
+                inviter_token_hash=None,
                 used_token_hash=token_hash,
                 has_registered=was_enrolled if site.has_registered is None else site.has_registered,
             )
@@ -123,7 +124,7 @@ async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRe
     key = SITE_PREFIX + site_id
     await view.synchronize_revision()
     while not await view.commit_transaction(
-        conditions=view.get_conditions(key, SETTINGS_KEY),
+        conditions=view.get_conditions(key, SETTINGS_KEY, ACCOUNTS_KEY),
         puts={key: encode(change(view.sites.get(site_id, SiteRecord()).pin_quorum_tasks(view.settings)))},
     ):
         pass

@@ -14,6 +14,7 @@ from mtfed.coordinator.cluster import quorums, schedule
 from mtfed.protocol.accounts import Accounts
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
+from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.legacy import reset_former_defaults
 from mtfed.protocol.listings import Tags
@@ -110,6 +111,9 @@ class ClusterView:
     def get_conditions(self, *keys: str) -> dict[str, int]:
         """Return the transaction conditions that `keys` are still as this view has them."""
         return {key: self._key_revisions.get(key, ABSENT) for key in keys}
+
+    def get_position(self) -> LogPosition:
+        return LogPosition(epoch=self.federation.epoch, revision=self.revision)
 
     def get_barrier_revision(self) -> int:
         return self._key_revisions.get(records.BARRIER_KEY, ABSENT)
