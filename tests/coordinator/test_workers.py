@@ -179,6 +179,28 @@ async def test_the_loss_of_one_process_ends_the_whole_replica(start_cluster, ind
     assert process.returncode != 0 and (b"a worker process " + cause in output) == (index != 0)
 
 
+async def test_a_bare_majority_continues_after_the_loss_of_its_workers(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
+    await cluster.wait_for_version(1)
+    await cluster.wait_until_ready()
+    _, needed, crashed = cluster.replicas.values()
+    await crashed.kill()
+    main, *children = needed.list_processes()
+    workers = [process for process in children if process.cmdline() == main.cmdline()]
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as arrival:
+        await apply_settings(cluster, last_version=3)
+        await cluster.supervise_operation(arrival, "an open round")
+        workers[-1].suspend()  # It gets a job, and is lost with it.
+        for process in workers[:-1]:
+            process.kill()
+    await cluster.wait_for_version(3)
+    await wait_for_status(cluster.admin_directory, lambda status: status.replicas[1].state == "ready")
+    assert is_alive(main) and not any(map(is_alive, workers))
+    await crashed.start()
+    await wait_until(lambda: not is_alive(main))  # A restart gives it new workers.
+    assert "a worker process has" in needed.log_path.read_text().splitlines()[-1]
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 async def test_a_round_commits_from_partial_sums_after_a_minority_has_lost_its_disks(
     start_cluster, replica_count

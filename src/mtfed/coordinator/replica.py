@@ -195,7 +195,7 @@ class _Replica:
         self._paths = paths
         self._configuration = configuration
         self._session = session
-        self._frontends = workers.frontends
+        self._workers = workers
         self._admission = AdmissionQueue()
         self._alerts = alerts = Alerts()
         self._metrics = metrics = Metrics()
@@ -334,6 +334,7 @@ class _Replica:
                 get_addresses=self._peers.get_confirmed_addresses,
                 session=self._session,
             )
+            self._workers.is_replica_needed = supervisor.is_member_needed
             tasks.create_task(monitor_supervisor(self._alerts, supervisor))
             async with self._serve_peers(supervisor.routes), supervisor.drain.drain_on_cancellation():
                 while True:
@@ -358,7 +359,7 @@ class _Replica:
                     group.create_task(self._disk_monitor.monitor_writes()),
                     group.create_task(
                         monitor_event_loop(
-                            self._monitor, self._admission, self._frontends.probe_delay, self._alerts
+                            self._monitor, self._admission, self._workers.frontends.probe_delay, self._alerts
                         )
                     ),
                     group.create_task(self._monitor.monitor_sites()),
@@ -390,7 +391,7 @@ class _Replica:
                     outcomes,
                     maximum_request_size=serving.MAXIMUM_REQUEST_SIZE,
                 ),
-                self._frontends.serve_api(service, start),
+                self._workers.frontends.serve_api(service, start),
             ):
                 yield
 

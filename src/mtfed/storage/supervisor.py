@@ -132,6 +132,10 @@ class EtcdSupervisor:
     def describe_halt(self) -> str | None:
         return describe_halt(self._exchange.last_reports)
 
+    async def is_member_needed(self) -> bool:
+        """Whether the member votes, one that is not drained does not, and the others are no quorum."""
+        return await self._exchange.is_member_needed()
+
     def get_drain_markers(self) -> dict[str, str]:
         return dict(self._markers.attempt_ids)
 

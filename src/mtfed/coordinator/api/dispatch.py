@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import socket
 import time
@@ -64,7 +65,8 @@ class SiteService:
 class Frontends:
     def __init__(self, listeners: Sequence[socket.socket]) -> None:
         self._listeners = listeners
-        self._channels: list[Channel] = []
+        self._channels: dict[int, Channel] = {}
+        self._indexes = itertools.count()
         self._connections: dict[tuple[int, int], Connection] = {}
         self._service: SiteService | None = None
         self._requests: set[asyncio.Task[None]] = set()
@@ -73,13 +75,24 @@ class Frontends:
         """By frontend, for the pings that have no answer yet."""
         self._backlog_seconds: dict[int, float] = {}
 
-    async def attach_processes(self, connections: Sequence[socket.socket]) -> list[Channel]:
-        """Use the processes that run `run_frontend` at the other ends of `connections`."""
-        for index, connection in enumerate(connections):
-            self._channels.append(
-                await Channel.open(connection, functools.partial(self._receive_frame, index))
-            )
-        return self._channels
+    @property
+    def has_process(self) -> bool:
+        return bool(self._channels)
+
+    async def attach_process(self, connection: socket.socket) -> Channel:
+        """Use the process that runs `run_frontend` at the other end of `connection`."""
+        index = next(self._indexes)
+        self._channels[index] = await Channel.open(connection, functools.partial(self._receive_frame, index))
+        self.reload_certificate()
+        return self._channels[index]
+
+    def detach_process(self, channel: Channel) -> None:
+        """Forget the closed `channel` and its connections."""
+        (index,) = (index for index, item in self._channels.items() if item is channel)
+        for table in (self._channels, self._ping_times, self._backlog_seconds):
+            table.pop(index, None)
+        for key in [key for key in self._connections if key[0] == index]:
+            self._connections.pop(key).connected = False
 
     @contextlib.asynccontextmanager
     async def serve_api(self, service: SiteService, start: Start) -> AsyncIterator[None]:
@@ -103,7 +116,7 @@ class Frontends:
         seconds = max(
             [0.0, *self._backlog_seconds.values(), *(now - sent_at for sent_at in self._ping_times.values())]
         )
-        for index, channel in enumerate(self._channels):
+        for index, channel in self._channels.items():
             if index not in self._ping_times:
                 self._ping_times[index] = now
                 channel.send_frame(msgspec.msgpack.encode(Ping()))
@@ -111,7 +124,7 @@ class Frontends:
 
     def broadcast_message(self, message: MainMessage) -> None:
         frame = msgspec.msgpack.encode(message)
-        for channel in self._channels:
+        for channel in self._channels.values():
             channel.send_frame(frame)
 
     def _receive_frame(self, index: int, frame: Buffer) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from mtfed.coordinator.processes.jobs import COMPUTE_LOCK, JobPool
+from mtfed.coordinator.processes.jobs import COMPUTE_LOCK, JobLostError, JobPool
 from mtfed.protocol.base import Buffer, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
@@ -63,7 +63,10 @@ class PieceWriter:
     ) -> list[_Outcome]:
         """Write one batch. `plan` is for the validators."""
         with self.blobs.track_adoption([write.key for write in writes if write.key]) as adopted_keys:
-            outcomes = await self._jobs.run_job(_write_pieces, self.blobs.directory, writes, context=plan)
+            try:
+                outcomes = await self._jobs.run_job(_write_pieces, self.blobs.directory, writes, context=plan)
+            except JobLostError as error:
+                outcomes = [StorageError(str(error))] * len(writes)
             adopted_keys += (
                 write.key
                 for write, outcome in zip(writes, outcomes, strict=True)

@@ -8,13 +8,19 @@ import socket
 import threading
 import traceback
 from collections.abc import Callable, Iterator, Sequence
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 ChildFunction = Callable[[socket.socket], object]
 
 
+class Child(NamedTuple):
+    pid: int
+    """It stays valid until `fork_children` exits, which alone waits for the process."""
+    connection: socket.socket
+
+
 @contextlib.contextmanager
-def fork_children(functions: Sequence[ChildFunction]) -> Iterator[list[socket.socket]]:
+def fork_children(functions: Sequence[ChildFunction]) -> Iterator[list[Child]]:
     """Call each function in a child, with one end of a socket pair, and yield the other ends.
 
     Enter it before any thread starts. A child ignores SIGINT and SIGTERM, which its parent handles.
@@ -31,7 +37,7 @@ def fork_children(functions: Sequence[ChildFunction]) -> Iterator[list[socket.so
             child_connection.close()
             connections.append(connection)
             pids.append(pid)
-        yield connections
+        yield list(map(Child, pids, connections))
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)

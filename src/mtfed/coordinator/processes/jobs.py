@@ -5,12 +5,13 @@ import itertools
 import pickle
 import socket
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, cast
 
 from mtfed.coordinator.processes.channel import PING_FRAME, Channel, read_frame, write_frame
 from mtfed.protocol.base import Buffer, T
+from mtfed.protocol.errors import UnavailableError
 
 COMPUTE_LOCK = threading.Lock()
 """A job holds it around its NumPy calls, and never around a write to the disk.
@@ -22,6 +23,10 @@ _THREAD_COUNT = 8
 """In each process, so that waits for the disk overlap."""
 _ID_SIZE = 8
 _CONTEXT_ID = bytes(_ID_SIZE)
+
+
+class JobLostError(UnavailableError):
+    """The job's process has ended. The job may have run, in whole or in part."""
 
 
 class _JobProcess:
@@ -43,12 +48,18 @@ class JobPool:
         self._processes: list[_JobProcess] = []
         self._job_numbers = itertools.count(1)
 
-    async def attach_processes(self, connections: Sequence[socket.socket]) -> list[Channel]:
-        """Use the processes that run `serve_jobs` at the other ends of `connections`."""
-        for connection in connections:
-            self._processes.append(process := _JobProcess())
-            process.channel = await Channel.open(connection, process.receive_result)
-        return [process.channel for process in self._processes]
+    async def attach_process(self, connection: socket.socket) -> Channel:
+        """Use the process that runs `serve_jobs` at the other end of `connection`."""
+        self._processes.append(process := _JobProcess())
+        process.channel = await Channel.open(connection, process.receive_result)
+        return process.channel
+
+    def detach_process(self, channel: Channel) -> None:
+        """Fail the jobs of the closed `channel`, and send it no more."""
+        (process,) = (item for item in self._processes if item.channel is channel)
+        self._processes.remove(process)
+        for result in (item for item in process.results.values() if not item.cancelled()):
+            result.set_exception(JobLostError("a job process has ended"))
 
     async def run_job(self, function: Callable[..., T], *arguments: object, context: object) -> T:
         """Return `function(*arguments, context=context)`.

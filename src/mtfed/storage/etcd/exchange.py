@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
-from mtfed.protocol.cluster import AddressBook, ReplicaAddress, ReplicaConfiguration, Service
+from mtfed.protocol.cluster import AddressBook, ReplicaAddress, ReplicaConfiguration, Service, get_majority
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, StorageError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
@@ -160,6 +160,15 @@ class ReportExchange:
 
     async def is_reachable(self, name: str) -> bool:
         return isinstance(await self._fetch_peer_report(self.get_addresses()[name]), ReplicaReport)
+
+    async def is_member_needed(self) -> bool:
+        addresses = [
+            item for item in self._list_peer_addresses() if item.name not in self._markers.attempt_ids
+        ]
+        results = await asyncio.gather(*map(self._fetch_peer_report, addresses))
+        voter_count = sum(isinstance(item, ReplicaReport) and item.role.is_voting for item in results)
+        is_voting = self._report is not None and self._report.role.is_voting
+        return is_voting and voter_count < min(len(results), get_majority(len(self._book.addresses)))
 
     async def probe_own_address(self) -> None:
         """Set `is_duplicate` if the process that the peers reach is not this one."""
