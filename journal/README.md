@@ -212,6 +212,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site's commands read its directory without its policy](commands-read-without-the-policy.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
+- [Two concurrent drains stopped a majority](concurrent-drains.md)
 - [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)
 - [A member that reconnected copied a running leader's corrupt database](copied-corrupt-database.md)
 - [Two running copies spent a budget on refused rounds](copies-drained-the-budget.md)
@@ -282,6 +283,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
 - [Each failed backup needed more space](failed-backups-grew.md)
+- [A failed drain was shown as drained](failed-drain-shown-as-drained.md)
 - [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
 - [Failures within the documented limits](failures-within-the-limits.md)
 - [Changing absences hid a falling score](fall-hidden-by-absences.md)
@@ -295,6 +297,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [`revoke --forget` kept the layers that a migration had frozen](forgetting-frozen-layers.md)
+- [A replica that rejoined did not learn of a drain](forgotten-drain.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
 - [A briefly full disk halted a bare majority for good](full-disk-in-a-bare-majority.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
@@ -324,6 +327,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
 - [A time-to-event task's counts showed its exact number of events](interval-counts.md)
 - [One mistyped cell let a nightly job drop the stored mapping](invalid-mapping-replaced-by-a-job.md)
+- [A revoked operator's invitations still enrolled sites](invitation-outlived-its-account.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
 - [The key holders followed the replicas' load](key-holders-followed-the-load.md)
@@ -350,6 +354,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Three commands damaged or lost files](lost-files-beside-other-tools.md)
 - [The rounds halt if etcd's leader loses only large packets](lost-large-packets.md)
 - [A command that had taken effect reported only a wrong token](lost-response-before-a-rotation.md)
+- [The loss of a worker process halted a bare majority](lost-worker-halted-a-bare-majority.md)
 - [A task's mean prediction ended too low](low-mean-risk.md)
 - [A mapped birth date was unknown until its day ended](mapped-birth-ended-with-its-day.md)
 - [Masks that turned off silently](masks-turned-off.md)
@@ -418,6 +423,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
 - [A rare measurement silently became a code without values](rare-measurement-without-a-scaling.md)
 - [A transient read error deleted an intact blob](read-error-deleted-blob.md)
+- [A replica that could not store blobs was ready](ready-had-two-definitions.md)
 - [A replica was ready without all of its blobs](ready-without-all-blobs.md)
 - [`recover` dropped intact versions](recover-dropped-intact-versions.md)
 - [`recover` ignored the log beside a corrupt database](recover-ignored-an-intact-log.md)
@@ -440,6 +446,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
 - [After a restore, a shift of the data was never found again](restore-lost-a-shift.md)
+- [A restore revived a key that an operator had replaced](restore-misordered-key-changes.md)
 - [A restore undid a revocation](restore-revocations.md)
 - [A used invitation worked again after a restore](restore-used-invitation.md)
 - [A restore dropped valid site keys](restore-valid-keys.md)
@@ -454,6 +461,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A revoked site cannot audit](revoked-site-audit.md)
 - [A nightly `--mapping` undid an edit of the stored mapping](rewritten-mapping-undid-an-edit.md)
 - [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
+- [`rotate-token` kept a thief's account or invitation with a reused token](rotation-kept-reused-tokens.md)
 - [A restore after 10 million rounds reused round numbers](round-numbers-of-a-long-epoch.md)
 - [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
@@ -556,6 +564,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Beside a site without reports, the upgrade cleared a true alert](upgrade-cleared-an-alert.md)
 - [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
 - [After the upgrade from 0.4.0, the best version could be an obsolete one](upgrade-mixed-scores.md)
+- [One upgraded replica joined a cluster of the former release](upgraded-replica-joined-old-cluster.md)
 - [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
 - [A large site always validated on the same prediction time](validation-stride.md)
 - [`site compare` called the better model worse](verdict-from-few-subjects.md)

@@ -18,4 +18,4 @@ The role is checked at each request against the metadata, so a revocation holds 
 
 ## Limits
 
-An operator's directory has no record of revocations that a restore could read. A restore therefore tells the administrator to repeat those made after the backup.
+A restore [needs an operator's directory](restore-misordered-key-changes.md) for the revocations that the operator made after the backup.

@@ -22,9 +22,9 @@ suffices. The difficulty is the end of that knowledge: once C runs again, no rol
 1. C stops its etcd, commits a write through the leader, and then reports `drained`, with a random ID.
 2. A running peer that fetches this report from C's address stores the ID in a marker. The drain is complete once all have.
 3. A marker stands in for C's report in a cold start. The view hashes that ID, so the others agree only if **all** have the marker.
-4. Any other report of C deletes the marker, durably and before it is answered. C starts only once a running majority has answered
+4. Any other report of C deletes the marker durably, unless C [has missed a later drain](forgotten-drain.md). C starts only once a running majority has twice answered
    without a marker, or in a cold start that all have agreed to. So an intact disk without the marker always exists.
-5. A replica that starts beside a quorum keeps only the markers that a running majority has too. Otherwise two rollbacks, one
+5. A replica that starts beside a quorum takes exactly the markers that a running majority has. Otherwise two rollbacks, one
    after the other, would restore both markers.
 
 **An old disk does not vote.** It would be safe, as in any cold start, but C's return makes it unnecessary. Without a faulty disk,
