@@ -1,9 +1,12 @@
 """`mtfed admin revoke --forget` after a migration that has frozen trained layers."""
 
+import asyncio
+
 import numpy as np
 import pytest
 import torch
 
+from mtfed.admin import migrations
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.export import export_version
 from mtfed.model.encoders.encoder import load_encoder
@@ -66,4 +69,32 @@ async def test_forgetting_a_site_resets_a_layer_that_it_trained_before_it_was_fr
         assert np.array_equal(challenger.encoder, initial.encoder)
         with pytest.raises(ConfigurationError, match="would freeze weights that have the influence"):
             await apply_changes(cluster, model=ModelConfiguration(encoder=FROZEN))
+    assert (await audit_federation(cluster.admin)).violations == ()
+
+
+@pytest.mark.parametrize("commit_count", [0, 1])
+async def test_freezing_a_layer_keeps_the_served_one_if_versions_are_committed_during_the_command(
+    start_cluster, small_cohort, tmp_path, monkeypatch, commit_count
+):
+    model, version = ModelConfiguration(encoder=TRAINABLE), 3 + commit_count
+    cluster = await start_cluster(minimum_site_count=2, tasks=TASKS, model=model, last_version=3)
+    policy = Policy(permitted_encoder=TRAINABLE)
+    options = SiteOptions(data_directory=small_cohort / "sites/site-000", policy=policy)
+    await cluster.add_sites(dict.fromkeys("ab", options))
+    await cluster.wait_for_version(3)
+    plan_model_change, loop = migrations.plan_model_change, asyncio.get_running_loop()
+
+    async def plan_and_train(*arguments):
+        change = await plan_model_change(*arguments)
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(train_until(cluster, version), loop))
+        return change
+
+    monkeypatch.setattr(migrations, "plan_model_change", plan_and_train)
+    assert "Predictions are preserved" in await apply_changes(
+        cluster, model=ModelConfiguration(encoder=FROZEN)
+    )
+    await cluster.wait_for_version(version + 1)
+    before, after = [await read_input_weights(cluster, item, tmp_path) for item in (version, version + 1)]
+    assert torch.equal(before, after)
+    assert bool((await cluster.admin.fetch_model(version + 1)).challenger) == bool(commit_count)
     assert (await audit_federation(cluster.admin)).violations == ()

@@ -7,13 +7,14 @@ from dataclasses import dataclass
 from mtfed.admin.archive import Archive
 from mtfed.admin.encoder_process import check_encoder_in_new_process
 from mtfed.admin.feature_changes import is_unit_conversion, needs_other_values
-from mtfed.codec.migration import defer_migration
+from mtfed.codec.migration import bind_migration, defer_migration
 from mtfed.codec.untrained import freezes_tensors
 from mtfed.data.rules.codes import list_extending_codes
 from mtfed.learning.state import read_state
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names
+from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
@@ -100,8 +101,12 @@ async def plan_model_change(
     )
     if model.heads and not rescaled:
         descriptions.append("Predictions are preserved.")
+    kept_code_count = sum(run.length for run in migration.code_runs or ())
+    depends_on_weights = freezes_tensors(planned.step) or kept_code_count < count_path_codes(
+        definition.features
+    )
     return ModelChange(
-        step=planned.step,
+        step=bind_migration(planned.step, model) if model.heads and depends_on_weights else planned.step,
         descriptions=descriptions,
         warnings=_list_warnings(planned, [], rescaled) if model.heads else [],
     )

@@ -17,15 +17,15 @@ from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector
 from mtfed.codec.heads import split_head
 from mtfed.codec.linear_paths import BIAS_INDEX, FILTER_COUNT, WEIGHT_INDEXES, create_path
-from mtfed.codec.snapshot import create_initial_model
-from mtfed.protocol.base import Buffer, Count, Finite, PositiveCount, Struct
+from mtfed.codec.snapshot import Model, create_initial_model, hash_model
+from mtfed.protocol.base import Buffer, Count, Digest, Finite, PositiveCount, Struct
 from mtfed.protocol.code_selection import count_path_codes
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
 MIGRATION_PREAMBLE = b"MTFG\x04"
 _VERSION_3_PREAMBLE = b"MTFG\x03"
-"""Its header has neither `keeps_output_paths` nor `served_specification`."""
+"""Its header ends with `code_runs`."""
 _VERSION_2_PREAMBLE = b"MTFG\x02"
 """Nor has this one's `code_runs`."""
 _VERSION_1_PREAMBLE = b"MTFG\x01"
@@ -72,6 +72,8 @@ class Migration(Struct, frozen=True, kw_only=True):
     """Without it, only the first output of a head keeps its linear path."""
     served_specification: ModelSpecification | UnsetType = UNSET
     """The parent's. With it, the served model stays as it is, and the migrated one is its challenger."""
+    compared_model_hash: Digest | UnsetType = UNSET
+    """The only served model whose outputs the step is known to preserve, if that depends on the weights."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -89,9 +91,27 @@ def parse_migration(step: Buffer) -> tuple[Migration, Reader]:
 
 def defer_migration(step: bytes, served_specification: ModelSpecification) -> bytes:
     """Return a step that applies `step` only to a challenger of its parent."""
+    return _replace_header_fields(step, served_specification=served_specification)
+
+
+def bind_migration(step: bytes, model: Model) -> bytes:
+    """Return a step whose `compared_model_hash` is that of the served part of `model`."""
+    return _replace_header_fields(step, compared_model_hash=_hash_served_model(model))
+
+
+def is_comparison_outdated(step: bytes, parent: Model) -> bool:
+    """Decide whether `step` is bound to another served model than that of `parent`."""
+    compared_hash = parse_migration(step)[0].compared_model_hash
+    return compared_hash is not UNSET and compared_hash != _hash_served_model(parent)
+
+
+def _hash_served_model(model: Model) -> Digest:
+    return hash_model(Model(model.encoder, model.heads, linear_paths=model.linear_paths))
+
+
+def _replace_header_fields(step: bytes, **fields: object) -> bytes:
     migration, values = parse_migration(step)
-    header = replace(migration, served_specification=served_specification)
-    return b"".join([encode_migration(header), values.read_remainder()])
+    return b"".join([encode_migration(replace(migration, **fields)), values.read_remainder()])
 
 
 def migrate_encoder(migration: Migration, values: Reader, parent: Vector) -> Vector:

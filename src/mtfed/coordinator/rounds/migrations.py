@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.aggregate import Aggregate
 from mtfed.aggregation.migration import migrate_version
+from mtfed.codec.migration import defer_migration, is_comparison_outdated
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.changes import create_settings_record, describe_settings
@@ -88,6 +89,11 @@ class Migrator:
         try:
             if step is None:
                 raise FormatError("no replica has its step")
+            parent = await self._aggregator.load_model(previous.latest)
+            if await asyncio.to_thread(is_comparison_outdated, step, parent):
+                _logger.warning("the model has changed since `admin apply`, so only a challenger is migrated")
+                definition = await self._history.get_definition(previous.latest.version)
+                step = defer_migration(step, definition.get_specification())
             aggregate = await self._create_version(previous, step)
         except FormatError as error:  # A recovery from a minority can lose the step or its base.
             _logger.error("discarding the pending migration; repeat `mtfed admin apply`: %s", error)
