@@ -299,6 +299,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`revoke --forget` kept the layers that a migration had frozen](forgetting-frozen-layers.md)
 - [A replica that rejoined did not learn of a drain](forgotten-drain.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
+- [Freezing a layer served that of an earlier version](frozen-layer-of-an-earlier-version.md)
 - [A briefly full disk halted a bare majority for good](full-disk-in-a-bare-majority.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
 - [A TCP gateway kept sites at a replica that was not ready](gateway-pinned-to-an-unready-replica.md)
