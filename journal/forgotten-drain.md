@@ -24,4 +24,4 @@ The model's barrier is atomic, so the need for two collections rests on the argu
 
 **Cost.** A restart needs one more collection: 0.1 s, or 3 s beside a silent peer. The supervisors' reports have version 5.
 
-**Tests.** `tests/storage/test_forgotten_drain.py`.
+**Tests.** `tests/storage/test_forgotten_drain.py`. As an expected failure, its first test gave up after 20 s. It exceeded that in a run whose first start of five replicas took 44 s, and now has the 120 s of every storage test, and also commits writes.

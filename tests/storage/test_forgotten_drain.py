@@ -1,21 +1,9 @@
 """A replica that rejoins learns which others are drained."""
 
-import asyncio
-import contextlib
-
 import pytest
 
 from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_attempt, is_drain_ended
 from tests.storage.test_drain import assert_halt
-
-_COLD_START_TIMEOUT_SECONDS = 60
-
-
-async def can_start(cluster, replicas):
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_COLD_START_TIMEOUT_SECONDS):
-            await cluster.start(*replicas)
-    return all(replica.is_ready for replica in replicas)
 
 
 @pytest.mark.parametrize("new_cluster", [5], indirect=True)
@@ -25,7 +13,9 @@ async def test_four_of_five_restart_after_one_of_two_drained_replicas_has_return
     await cluster.drain_replica(drained)
     await cluster.start(returned)
     cluster.kill_all()
-    assert await can_start(cluster, [*others, returned])
+    await cluster.start(*others, returned)
+    await cluster.write_keys(returned)
+    assert not drained.is_running
 
 
 @pytest.mark.parametrize("new_cluster", [5], indirect=True)
@@ -37,7 +27,7 @@ async def test_a_replica_that_has_missed_a_drain_returns_during_a_power_loss(clu
     cluster.kill_all()
     returned.start()
     await cluster.wait_for_log(returned, "Missing:")
-    assert await can_start(cluster, others)
+    await cluster.start(*others)
     await cluster.wait_until(lambda: returned.is_ready)
     await cluster.start(drained)
     await cluster.verify_writes()
@@ -52,7 +42,7 @@ async def test_an_empty_disk_adopts_a_drain_until_it_ends(cluster):
     await cluster.start(wiped)
     cluster.kill_all()
     copies = {replica: replica.copy_disk() for replica in (others[0], wiped)}
-    assert await can_start(cluster, [*others, wiped])
+    await cluster.start(*others, wiped)
     await cluster.start(drained)
     for replica in others[1:]:
         replica.kill()
