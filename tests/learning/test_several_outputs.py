@@ -166,7 +166,8 @@ def test_the_policy_applies_to_every_class_and_interval():
     }
     dataset = SiteDataset.split_at(dataclasses.replace(rows, labels=labels), 300)
     admission = apply_policy(Policy(), dataset, TASKS, secret_seed=bytes(32)).admission
-    assert list(admission.masked_only_tasks) == ["cause"] and admission.classes.counts["cause"] == 3
+    assert list(admission.masked_only_tasks) == ["cause"]
+    assert admission.classes.counts["cause"] == (11, 11, 11, 11, 11, 3)
     assert admission.reasons == {
         "stage": ExclusionReason.WRONG_LABEL_SCALE,
         "survival": ExclusionReason.TOO_FEW_SUBJECTS,

@@ -179,6 +179,10 @@ def test_no_segment_is_released_below_its_quorum():
         ([(11, 11), (0, 0), (0, 0)], True),  # Two sites with a privacy budget.
         ([(3, 11), (0, 0), (0, 0)], False),
         ([(2, 3), (2, 3), (2, 3)], True),
+        ([((0, 11, 11), 11), ((11, 0, 11), 11), ((11, 11, 0), 11)], True),
+        ([((0, 11, 11), 11), ((0, 0, 11), 11), ((11, 11, 0), 11)], False),
+        ([((0, 11), 11), ((11, 0), 11), ((11, 11, 11), 11)], False),  # The classes differ.
+        ([((0, 11), 11), ((11, 0), 11), ((), 11)], False),
     ],
 )
 def test_the_class_minimum_applies_to_the_sum_without_the_largest_count(sites, is_released):

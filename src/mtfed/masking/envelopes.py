@@ -163,4 +163,4 @@ def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519Pr
 
 
 def _create_context(terms: MaskingTerms, site_id: str, tasks: Iterable[str]) -> bytes:
-    return encode(("mtfed envelope 2", terms, site_id, sorted(filter(None, tasks))))
+    return encode(("mtfed envelope 3", terms, site_id, sorted(filter(None, tasks))))

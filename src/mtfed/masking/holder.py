@@ -197,14 +197,28 @@ def _has_enough_trainers(weights: Mapping[EncoderPart, list[float]], quorum: int
     return has_quorum and not has_dominant_site(input_weights) and not has_dominant_site(weights["all"])
 
 
+def _list_class_counts(task: str, sites: Sequence[ClassCounts]) -> list[list[int]]:
+    """Return the sites' counts of each class. A site that states other classes has its lowest in each."""
+    stated = [site.counts.get(task, 0) for site in sites]
+    rows = [counts if isinstance(counts, tuple) else (counts,) for counts in stated]
+    class_count = max(1, *map(len, rows))
+    return [
+        [row[index] if len(row) == class_count else min(row, default=0) for row in rows]
+        for index in range(class_count)
+    ]
+
+
 def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:
-    """Return whether each site has its minimum by itself, or in the sum without the largest count.
+    """Return whether each site has its minimum in each class, alone or in the sum without the largest count.
 
     That count is left out because its site could subtract its own terms from the sum.
     """
-    counts = [site.counts.get(task, 0) for site in sites]
-    shared_count = sum(counts) - max(counts)
-    return all(max(count, shared_count) >= site.minimum for count, site in zip(counts, sites, strict=True))
+    return all(
+        max(count, shared_count) >= site.minimum
+        for counts in _list_class_counts(task, sites)
+        for shared_count in [sum(counts) - max(counts)]
+        for count, site in zip(counts, sites, strict=True)
+    )
 
 
 def _exposes_site(sites: Sequence[ClassCounts]) -> bool:
@@ -212,8 +226,8 @@ def _exposes_site(sites: Sequence[ClassCounts]) -> bool:
 
 
 def _has_margin(task: str, sites: Sequence[ClassCounts]) -> bool:
-    counts = sorted(site.counts.get(task, 0) for site in sites)
-    return sum(counts[:-2]) >= max(site.minimum for site in sites)
+    minimum = max(site.minimum for site in sites)
+    return all(sum(sorted(counts)[:-2]) >= minimum for counts in _list_class_counts(task, sites))
 
 
 class KeyRing:

@@ -102,8 +102,9 @@ class ClassCounts(Struct, frozen=True, kw_only=True):
     """What the key holders need to enforce one site's class minimum and its smallest sum."""
 
     minimum: ClassCount = 0
-    counts: dict[Name, ClassCount] = {}
-    """The subjects in the smaller class of each task. A task that is absent has 0."""
+    counts: dict[Name, ClassCount | tuple[ClassCount, ...]] = {}
+    """The subjects in the smaller class of each task or, with several outputs, in the negative and the
+    positive class of each output. A task that is absent has 0."""
     allows_single_site: bool = False
     """Whether a released sum may have only this site's segment. It is `Policy.allows_unmasked_updates`."""
 

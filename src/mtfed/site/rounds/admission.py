@@ -92,6 +92,11 @@ def admit_tasks(policy: Policy, training: Dataset, tasks: Mapping[str, TaskSetti
             continue
         admission.label_counts[task] = subject_count
         admission.classes.counts[task] = min(*counts, MAXIMUM_CLASS_COUNT)
+        if len(columns) > 1:  # The sites can each lack another class.
+            masks = (part == label for part in columns for label in (0, 1))
+            admission.classes.counts[task] = tuple(
+                min(training.count_subjects(rows), MAXIMUM_CLASS_COUNT) for rows in masks
+            )
         if min(counts) < minimum:
             admission.masked_only_tasks[task] = explanation
     return admission
