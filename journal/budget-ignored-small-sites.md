@@ -43,4 +43,4 @@ any number of exact sites, in every rare task that it labels. That was not measu
 
 It passes the test, whose precision is just above half, and changes nothing below that. Where the sites are alike, one site's budget made the mean risk of all less accurate. It was not kept.
 
-**Test.** `test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget`. Its case with an exact site is an expected failure.
+**Test.** `test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget`. Its case with an exact site was [fixed later](budget-sites-in-the-bias.md).

@@ -31,8 +31,30 @@ def test_small_sites_with_a_budget_count_in_the_mean_beside_a_large_exact_site(t
     assert train_beside_budgets(tmp_path, 8000, 500, [intercept] * 6) == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mean risk is about .75 of the observed one"
-)
 def test_sites_with_a_budget_count_in_the_mean_if_they_have_most_subjects(tmp_path):
     assert train_beside_budgets(tmp_path, 1000, 500, [-1.5] * 6) == pytest.approx(1, abs=0.15)
+
+
+def test_sites_with_a_smaller_budget_count_in_the_mean(tmp_path):
+    federation, datasets = create_federation(tmp_path, {"a": BINARY}, []), []
+    for index, (count, intercept, epsilon) in enumerate([(1500, -3, 8)] * 2 + [(700, -1.5, 2)] * 4):
+        datasets.append(create_rows(count, {"a": define_outcome(intercept, 0)}, seed=index))
+        policy = Policy(privacy_budget=PrivacyBudget(epsilon=epsilon))
+        federation.set_dataset(f"site-{index}", split_subjects(datasets[-1], policy), policy)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.15)
+    assert federation.manifest.heads["a"].state == "converged"
+
+
+def test_a_head_whose_mean_the_noise_hides_is_marked_and_starts_no_cycle(tmp_path):
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=3, round_count=60))
+    labels = {"rare": define_outcome(-5, 0), "common": define_outcome(0, 1)}
+    datasets = [create_rows(800, labels, seed=seed) for seed in range(5)]
+    federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY), datasets, policy)
+    finish_cycle(federation)
+    for _ in range(3):
+        federation.run_round()
+    heads, cycle = federation.manifest.heads, federation.state.cycle
+    assert (heads["rare"].state, heads["rare"].mismatches) == ("stale", ("mean",))
+    assert heads["common"].state == "converged"
+    assert cycle.has_ended and cycle.base_version == 0

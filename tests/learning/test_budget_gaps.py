@@ -38,7 +38,7 @@ def test_labels_that_shift_at_every_site_start_a_cycle(tmp_path, epsilon):
     assert federation.state.cycle.reason is CycleReason.SHIFT
 
 
-@pytest.mark.parametrize("epsilon", [None, create_open_case(1, reason="no mark shows the bias's noise")])
+@pytest.mark.parametrize("epsilon", [None, 1])
 def test_an_unmarked_head_has_about_the_observed_mean_risk(tmp_path, epsilon):
     policy = Policy(privacy_budget=epsilon and PrivacyBudget(epsilon=epsilon))
     outcomes = {f"outcome_{index}": define_outcome(-3, index) for index in range(6)}

@@ -214,22 +214,7 @@ def test_strong_outcomes_are_calibrated_when_a_large_privacy_budget_ends(tmp_pat
     assert ratios == pytest.approx([1, 1], abs=0.04)
 
 
-@pytest.mark.parametrize(
-    ("has_exact_site", "is_finished"),
-    [
-        (False, True),
-        (True, True),
-        pytest.param(
-            True,
-            False,
-            marks=pytest.mark.xfail(
-                raises=AssertionError,
-                strict=True,
-                reason="before the finishing rounds, noisy sums count less",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("has_exact_site", "is_finished"), [(False, True), (True, True), (True, False)])
 def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(
     tmp_path, has_exact_site, is_finished
 ):

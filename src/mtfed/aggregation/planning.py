@@ -178,6 +178,12 @@ def plan_round(
             if policies[site_id].noise_scope != "budget"
             for task in counts
         },
+        budget_tasks={
+            task
+            for site_id, counts in capped_counts.items()
+            if policies[site_id].noise_scope == "budget"
+            for task in counts
+        },
         retraining_count=retraining_count,
         forgetting_count=forgetting_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from mtfed.codec import UNCHANGED_STEP, Model, Vector, amend_step, split_head
 from mtfed.codec.linear_paths import LIMIT_INDEX, create_path
 from mtfed.codec.outputs import join_heads, join_paths, split_model
+from mtfed.learning.budget_rounds import count_delivered_subjects, read_budget_weights, request_budget_weights
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive
 from mtfed.learning.fits import complete_fit, count_site_subjects, lacks_sites, record_finishing_round
@@ -21,6 +22,7 @@ from mtfed.learning.linear_algebra import sum_rows
 from mtfed.learning.linear_path import DIRECTION_ROUND, FOLD_COUNT, RESIDUAL_ROW, create_fold_models
 from mtfed.learning.stacking import (
     FIELDS,
+    MEAN_BOUND,
     ROUND_COUNT,
     TRANSIENT_ROUND_COUNT,
     advance_finishing,
@@ -43,9 +45,6 @@ _EXTENDED_ROUND_COUNT = 12
 """The phase's length at most, if a task has more than `ROUND_COUNT` rounds. A site can miss three of them."""
 _MINIMUM_EXTENDED_WEIGHT = 0.41
 """Rounds with a lower mean weight lack over a fifth of the subjects, and are not extended."""
-_BUDGET_WEIGHT_FACTOR = 1.4
-"""`budget_weight_limit` over the share of subjects without a budget. No site then exceeds this multiple of
-its share in the bias, even if all other sites with a budget keep their low weight."""
 _LENDER_EVENT_RATIO = 4
 """A lender with fewer times a task's events could have memorized correlated labels of the same subjects."""
 
@@ -66,7 +65,8 @@ class FinishingPhase:
         ]
         if directive.cycle.finishing_round_count >= max(limits, default=ROUND_COUNT):
             return None
-        return replace(directive, extra_fields=dict.fromkeys(tasks, FIELDS))
+        directive = replace(directive, extra_fields=dict.fromkeys(tasks, FIELDS))
+        return request_budget_weights(directive, context, tasks)
 
     def direct_site(self, plan: RoundPlan, directive: TrainingDirective) -> TrainingDirective:
         planned = get_directive(plan)
@@ -107,10 +107,6 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
     plan, directive, task = sealed.plan, get_directive(sealed.plan), get_task_name(output)
     shares, site_ids = normalize_weights(sealed.member_counts[task]), sealed.task_sites[task]
     delivered_share = math.fsum(shares[site_id] for site_id in site_ids)
-    noisy_counts = {site_id: plan.noisy_counts.get(site_id, {}).get(task, 0) for site_id in site_ids}
-    exact_count = sum(
-        sealed.member_counts[task][site_id] for site_id in site_ids if not noisy_counts[site_id]
-    )
     weight = (delivered_share * delivered_share) * (delivered_share * delivered_share)
     fit, previous = directive.state.get_record(task).fit, _get_finishing(plan, output)
     assert fit is not None, f"task {task} has had no training round"
@@ -126,9 +122,10 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         task_weight=directive.task_weights[task],
         code_count=count_path_codes(sealed.definition.features),
         noise_ratio=compute_noise_ratio(plan, task, site_ids),
-        subject_counts=(exact_count, sum(noisy_counts.values())),
+        subject_counts=count_delivered_subjects(sealed, task),
         weight=weight,
         is_last=is_last,
+        budgets=read_budget_weights(sealed, output, bound=MEAN_BOUND),
     )
     fit = record_finishing_round(fit, site_ids, gain=weight / state.weight_sum)
     if is_last:
@@ -140,8 +137,7 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         fitted_count = attendance.delivered_fraction * sum(sealed.member_counts[task].values())
     absence = max(1 - count / max(fitted_count, 1), 0) / HALF_GAIN_ABSENT_FRACTION
     odds = (absence * absence) * (absence * absence)
-    weight_limit = min(_BUDGET_WEIGHT_FACTOR * exact_count / (exact_count + sum(noisy_counts.values())), 1.0)
-    return replace(state, kept_error_fraction=odds / (1 + odds), budget_weight_limit=weight_limit), fit
+    return replace(state, kept_error_fraction=odds / (1 + odds)), fit
 
 
 def _needs_extension(

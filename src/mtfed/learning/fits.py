@@ -10,9 +10,11 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
+from mtfed.learning.budget_weights import MAXIMUM_BIAS_DEVIATION
 from mtfed.learning.learner import LabelCounts, SealedRound
 from mtfed.learning.schedule import compute_head_rate
 from mtfed.learning.state import Cycle, HeadFit, Incumbent, LearnerState, TaskRecord
+from mtfed.protocol.finishing import FinishingState
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Mismatch
 
@@ -33,6 +35,7 @@ def list_mismatches(model: LearnerState | Incumbent, sealed: SealedRound, task: 
         "encoder": not follows_encoder(model, task),
         "definition": task in list_redefined_tasks(model, {task: sealed.plan.settings.tasks[task]}),
         "sites": lacks_sites(fit, count_site_subjects(sealed, task)),
+        "mean": has_uncertain_mean(model.tasks.get(task, TaskRecord())),
     }
     return tuple(mismatch for mismatch, is_present in conditions.items() if is_present)
 
@@ -47,6 +50,20 @@ def follows_encoder(model: LearnerState | Incumbent, task: str) -> bool:
 def is_finished_on_encoder(model: LearnerState | Incumbent, task: str) -> bool:
     fit = model.tasks.get(task, TaskRecord()).fit
     return fit is not None and fit.encoder_version == model.encoder_version
+
+
+def list_finishings(record: TaskRecord) -> list[FinishingState]:
+    """Return the states with which the outputs of the record's head were completed, if they were."""
+    return [
+        finishing
+        for output in record.outputs or (record,)
+        if (finishing := output.finishing) and finishing.is_complete
+        if record.fit and record.fit.cycle_version == finishing.cycle_version
+    ]
+
+
+def has_uncertain_mean(record: TaskRecord) -> bool:
+    return any(finishing.bias_deviation > MAXIMUM_BIAS_DEVIATION for finishing in list_finishings(record))
 
 
 def list_redefined_tasks(model: LearnerState | Incumbent, tasks: Mapping[str, TaskSettings]) -> set[str]:

@@ -37,6 +37,8 @@ class PlanningContext:
     """The members' counts under the cap."""
     exact_tasks: Collection[str]
     """Those that have a member without a privacy budget."""
+    budget_tasks: Collection[str]
+    """Those that have a member with one."""
     retraining_count: int
     forgetting_count: int
     can_train_encoder: bool

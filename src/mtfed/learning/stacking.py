@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from mtfed.learning.budget_weights import BudgetWeights
 from mtfed.learning.linear_algebra import (
     approximate_exponential,
     clip_eigenvalues,
@@ -252,11 +253,12 @@ def advance_finishing(
     subject_counts: tuple[int, int],
     weight: float,
     is_last: bool,
+    budgets: BudgetWeights | None = None,
 ) -> FinishingState:
     """Return the state after a round, which has `weight` in the running means.
 
     Each sum's noise has a standard deviation of `noise_ratio` times its bound. `subject_counts` has the
-    round's subjects without and with a privacy budget.
+    round's subjects without and with a privacy budget, and `budgets` the weights of the latter.
     """
     values, weight_sum = _measure_round(state, sums, noise_ratio).values, weight
     if state.round_count >= TRANSIENT_ROUND_COUNT:
@@ -306,11 +308,15 @@ def advance_finishing(
 
     # The first standardized coefficient is the mean output, which the scales leave as it is.
     error, curvature = (sums["finishing_mean"] / MEAN_WEIGHTS)[:2].tolist()
-    curvature = max(curvature, mean_noise / MEAN_WEIGHTS[1]) * state.curvature_unit
+    bias_noise = budgets.compute_noise_scale(state.budget_gain) * math.sqrt(gain) if budgets else mean_noise
+    curvature = max(curvature, bias_noise / MEAN_WEIGHTS[1]) * state.curvature_unit
     bias_step = error * state.mean_error_limit / curvature
     if not task_type.is_continuous:
         bias_step = min(max(bias_step, -1), 1)
     mean_output = compute_dot(factor[:, 0], np.array(state.coefficients)) - gain * bias_step
+    if budgets:
+        step_size = state.mean_error_limit / (mean_curvature * count) / head.label_unit
+        state = _weigh_budgets(state, budgets, task_type, step_size=step_size, round_gain=gain)
     fold_matrix, fold_term = measurement.get_model(1, basis)
     fold_mean = compute_dot(factor[:, 0], np.array(state.fold_coefficients))
     fold_step = (fold_term[0] - fold_matrix[0, 1] * fold_scale) / fold_matrix[0, 0] - fold_mean
@@ -332,6 +338,23 @@ def advance_finishing(
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
     return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
+
+
+def _weigh_budgets(
+    state: FinishingState, budgets: BudgetWeights, task_type: TaskType, *, step_size: float, round_gain: float
+) -> FinishingState:
+    """Return `state` with the deviation after a round that has `round_gain`, and the next round's gain."""
+    is_continuous, averaged_count = task_type.is_continuous, ROUND_COUNT + 1 - TRANSIENT_ROUND_COUNT
+    deviation = budgets.estimate_deviation(
+        state.budget_gain, step_size=step_size * math.sqrt(round_gain), is_continuous=is_continuous
+    )
+    gain = budgets.select_gain(step_size=step_size / math.sqrt(averaged_count), is_continuous=is_continuous)
+    return replace(
+        state,
+        budget_gain=gain,
+        bias_deviation=min(deviation, _MAXIMUM_VALUE),
+        subject_weight_sum=budgets.sum_weights(0.0),
+    )
 
 
 def _compute_constant_variance(noise_ratio: float) -> float:

@@ -12,6 +12,7 @@ from mtfed.codec import amend_step, derive_sign_seed, encode_step, split_head
 from mtfed.codec.outputs import join_heads, split_model
 from mtfed.learning import label_scale
 from mtfed.learning.affinity import update_affinity
+from mtfed.learning.budget_rounds import record_budget_gain, request_budget_weights
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive, get_state
 from mtfed.learning.event_times import record_event_times, request_event_times
@@ -73,6 +74,7 @@ class TrainingPhase:
             code_count=count_path_codes(context.definition.features),
             annealing=compute_annealed_peak(cycle, base.version + 1, event_count) / cycle.peak_rate,
         )
+        directive = request_budget_weights(directive, context, settings.tasks)
         return replace(
             request_event_times(_request_label_scales(directive, context), context),
             trains_encoder=True,
@@ -120,10 +122,7 @@ class TrainingPhase:
             sealed.definition.layout, plan, sealed.parent, sums.records, step_fractions
         )
         fresh_heads = {
-            output: dataclasses.replace(
-                head,
-                state=record_event_times(_record_label_scale(sealed, output, head.state), sealed, output),
-            )
+            output: dataclasses.replace(head, state=_record_measurements(sealed, output, head))
             for output, head in fresh_heads.items()
         }
         data, optimizer_state = self._encode_step(sealed, fresh_heads)
@@ -218,6 +217,12 @@ def _request_label_scales(directive: Directive, context: PlanningContext) -> Dir
 
 def _has_stale_head(base: Manifest, state: LearnerState) -> bool:
     return any(has_trained_head(base, state, task) for task in base.stale_tasks)
+
+
+def _record_measurements(sealed: SealedRound, output: str, head: FreshHead) -> TaskState:
+    """Return the state of `head` with the results of the round's `extra_fields`."""
+    state = record_event_times(_record_label_scale(sealed, output, head.state), sealed, output)
+    return record_budget_gain(state, sealed, output, squared_error=head.squared_error)
 
 
 def _record_label_scale(sealed: SealedRound, task: str, state: TaskState) -> TaskState:

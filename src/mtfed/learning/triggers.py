@@ -12,7 +12,7 @@ from mtfed.learning.fits import MAXIMUM_UNFITTED_SHARE
 from mtfed.learning.learner import PlanningContext
 from mtfed.learning.state import Attempt, CappedCount, Cycle, LearnerState
 from mtfed.protocol.learning import CycleReason
-from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.manifest import HeadRecord, Manifest
 
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
@@ -90,9 +90,14 @@ def remove_successful_attempts(cycle: Cycle, base: Manifest) -> Cycle:
     attempts = {
         task: attempt
         for task, attempt in cycle.attempts.items()
-        if not cycle.has_ended or _has_failed(cycle, base, task) or base.heads[task].state == "stale"
+        if not cycle.has_ended or _has_failed(cycle, base, task) or _awaits_repair(base.heads[task])
     }
     return replace(cycle, attempts=attempts)
+
+
+def _awaits_repair(head: HeadRecord) -> bool:
+    """No attempt removes a `mean` mismatch."""
+    return head.is_stale or bool(head.is_outdated or {*(head.mismatches or ())} - {"mean"})
 
 
 def has_outdated_settings(cycle: Cycle, context: PlanningContext) -> bool:

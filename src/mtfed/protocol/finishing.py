@@ -63,8 +63,12 @@ class FinishingState(Struct, frozen=True, kw_only=True):
     """The bias keeps this part of the unfinished head's mean error, which may be that of absent sites."""
     constant_noise_variance: Fraction = 0.0
     """Of the noise that all rounds repeat, relative to that of a round's own."""
-    budget_weight_limit: Fraction = 0.0
-    """The most weight that a site with a privacy budget gives a subject in the bias, by raising its own."""
+    budget_gain: Fraction = 0.0
+    """See `mtfed.learning.budget_weights`."""
+    bias_deviation: NonNegative = 0.0
+    """The standard error that privacy budgets leave in the bias, in logits or label units."""
+    subject_weight_sum: NonNegative = 0.0
+    """If a site has a privacy budget, the sum of all subjects' weights. It measures the cycle's precision."""
     weight_sum: NonNegative = 0.0
     means: Annotated[tuple[Finite, ...], Meta(max_length=64)] = ()
     """The running means of the rounds' measurements, and the weight of those rounds."""

@@ -155,6 +155,8 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """Those of a regression's targets, if `mtfed.learning.label_scale` has measured them."""
     attendance: Attendance | UnsetType = UNSET
     event_times: EventTimes | UnsetType = UNSET
+    budget_gain: Fraction | UnsetType = UNSET
+    """See `mtfed.learning.budget_weights`. In a training round, it applies to all of the head's terms."""
 
     @property
     def label_unit(self) -> float:

@@ -18,8 +18,9 @@ SNAPSHOT_INTERVAL = 16
 CHECKPOINT_INTERVAL = 256
 """The snapshots of the multiples of this are never deleted, which bounds the steps of a rebuild."""
 
-Mismatch = Literal["encoder", "definition", "sites"]
-"""What a served head was not fitted to: the served encoder, the task's definition, or the task's sites."""
+Mismatch = Literal["encoder", "definition", "sites", "mean"]
+"""What a served head was not fitted to: the served encoder, the task's definition, the task's sites, or the
+labels' mean, which the noise of privacy budgets hides."""
 
 
 class IncludedUpdate(Struct, frozen=True, kw_only=True):

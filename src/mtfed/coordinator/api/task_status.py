@@ -17,6 +17,10 @@ _REVOKED = "revoked"
 _SUSPENDED = "suspended"
 _RESTRICTED = "restricted in federation.toml"
 _EXCLUDED = "excluded until it returns"
+_UNCERTAIN_MEAN_ADVICE = (
+    "The noise of the sites' privacy budgets leaves its mean prediction uncertain. Run `mtfed recalibrate` "
+    "where it is used, or have those sites raise `epsilon` and run `mtfed admin retrain`."
+)
 _NO_EVIDENCE_ADVICE = (
     "It predicts only its mean, because it was no better than that on held-out subjects. It needs more "
     "labelled subjects, codes that predict it, or validation subjects at its sites."
@@ -164,7 +168,7 @@ def _describe_mismatch(
         return "It was fitted to an earlier definition of the task. The next completed cycle replaces it."
     shares = compute_unfitted_shares(fit, {site.site_id: site.label_counts[task] for site in members})
     if "sites" not in (head.mismatches or ()) or not shares:
-        return None
+        return _UNCERTAIN_MEAN_ADVICE if "mean" in (head.mismatches or ()) else None
     return (
         f"It is not calibrated for the patients of {format_names(sorted(shares))}. "
         "Once those sites take part, a cycle replaces it. "

@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from mtfed.learning import budget_weights
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.clipped_gradients import PublicHeads, sanitize_values
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
@@ -98,6 +99,13 @@ def add_noisy_statistics(
     share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
     noise_limit = _MAXIMUM_NOISE_SCALE if name in directive.budget_only_tasks else share
     weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), noise_limit / noise_scale), 1)
+    if budget_weights.FIELD_NAME in directive.extra_fields.get(name, {}):
+        context.statistics[name][budget_weights.FIELD_NAME] = budget_weights.create_weight_terms(
+            weight=weight, subject_count=count, noise_scale=noise_scale
+        )
+        if budget_gain := directive.get_task_state(name).budget_gain:
+            weight += budget_gain * (1 - weight)
+            noise_limit = max(noise_limit, weight * noise_scale)
     factor = weight / _estimate_growth(context, sums, count, gain * noise_scale)
     missing_scale = math.sqrt(max(share**2 - (factor * noise_scale) ** 2, 0))
     sums = factor * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
