@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mtfed.codec import hash_head
 from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
 from mtfed.learning.directive import Directive, get_directive, get_state
-from mtfed.learning.fits import is_finished_on_encoder, list_mismatches
+from mtfed.learning.fits import is_finished_on_encoder, list_finishings, list_mismatches
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
 from mtfed.learning.training_phase import create_frozen_directive
@@ -17,7 +17,13 @@ from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.learning import CycleReason, ExtraFields, TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import PairedGain
-from mtfed.tasks.comparison import FIELD_NAME, TERM_WEIGHTS, compute_difference_bound, estimate_gain
+from mtfed.tasks.comparison import (
+    FIELD_NAME,
+    TERM_WEIGHTS,
+    UNKNOWN_GAIN,
+    compute_difference_bound,
+    estimate_gain,
+)
 
 QUORUM_TIMEOUT_ROUND_COUNT = 12
 """A promotion waits this long for the heads' quorums. A head that is absent as long prevents a restart."""
@@ -26,15 +32,20 @@ _MIGRATION_RETRY_COUNT = 3
 """A site can deliver in other rounds and yet be too slow to train. `admin retrain` tries once more."""
 _TASK_REASONS = (CycleReason.NEW_TASK, CycleReason.RETURN)
 """Such a cycle is not repeated at once if only the tasks that started it are incomplete."""
+_DATA_REASONS = (*_TASK_REASONS, CycleReason.GROWTH, CycleReason.SHIFT)
+"""Such a cycle's cause counts through its tasks. Any other is that the served model is to be replaced."""
 _GAIN_PRIORS = {False: (0.0, 0.015), True: (0.03, 0.03)}
 """The mean and the standard deviation of a task's gain, by whether its data has changed."""
+_PRECISION_RATIO = 1.25
+"""Privacy budgets that give one model this multiple of the other's precision count like changed data."""
 _OUTLIER_ERROR_COUNT = 3
 """A gain that is more standard errors than this from the mean widens its own prior."""
 _CONFIRMING_ERROR_COUNT = 2
 _NEW_HEAD_GAIN = 0.2
 """The gain of a task for which only the challenger has a head."""
 _REPAIR_GAIN = 0.05
-"""Added for each task whose head has fewer mismatches in the challenger."""
+"""Added for each task whose head has fewer mismatches in the challenger. A task whose gain is unknown
+also counts this much against the model in which alone it lacks evidence."""
 TOLERATED_LOSS = 0.02
 _LOSS_FACTOR = 5
 """A task's loss beyond `TOLERATED_LOSS` counts this many times, so that no task pays for the others."""
@@ -95,16 +106,54 @@ def prefers_challenger(
     changed_tasks: tuple[str, ...],
     new_task_count: int,
     repaired_task_count: int = 0,
+    noisier_tasks: Collection[str] = (),
+    wins_tie: bool = False,
 ) -> bool:
-    """Return whether the posterior means of the tasks' gains add up to at least 0."""
-    scores = [_NEW_HEAD_GAIN] * new_task_count + [_REPAIR_GAIN] * repaired_task_count
+    """Return whether the posterior means of the tasks' gains add up to more than 0.
+
+    The challenger has trained `noisier_tasks` under smaller privacy budgets than the incumbent.
+    """
+    scores = [_NEW_HEAD_GAIN * new_task_count, _REPAIR_GAIN * repaired_task_count]
     for task, gain in gains.items():
         prior_mean, deviation = _GAIN_PRIORS[task in changed_tasks]
+        if task in noisier_tasks:
+            prior_mean, deviation = prior_mean - _GAIN_PRIORS[True][0], _GAIN_PRIORS[True][1]
         offset, error_variance = gain.value - prior_mean, gain.standard_error * gain.standard_error
         variance = deviation * deviation + max(offset * offset - _OUTLIER_ERROR_COUNT**2 * error_variance, 0)
         mean = prior_mean + offset * variance / (variance + error_variance)
         scores.append(mean + (_LOSS_FACTOR - 1) * min(mean + TOLERATED_LOSS, 0))
-    return math.fsum(scores) >= 0
+    total = math.fsum(scores)
+    return total > 0 or (total == 0 and wins_tie)
+
+
+def _judge_challenger(state: LearnerState, sealed: SealedRound, cycle: Cycle, tasks: set[str]) -> bool:
+    """Return `prefers_challenger` after the comparison. `tasks` are those of `list_replaced_tasks`."""
+    challenger, incumbent = sealed.parent, sealed.incumbent
+    assert incumbent is not None
+
+    def count_repairs(task: str) -> int:
+        new, old = (set(list_mismatches(model, sealed, task)) - {"mean"} for model in (state, state.served))
+        evidence_change = incumbent.is_constant(task) - challenger.is_constant(task)
+        return (new < old) + evidence_change * (cycle.gains.get(task) == UNKNOWN_GAIN)
+
+    ratios = {task: _compute_precision_ratio(state, task) for task in cycle.gains}
+    return prefers_challenger(
+        cycle.gains,
+        changed_tasks=(*cycle.changed_tasks, *(task for task in ratios if ratios[task] > _PRECISION_RATIO)),
+        new_task_count=len(tasks.difference(incumbent.heads)),
+        repaired_task_count=sum(map(count_repairs, tasks.intersection(incumbent.heads))),
+        noisier_tasks=[task for task in ratios if ratios[task] < 1 / _PRECISION_RATIO],
+        wins_tie=cycle.reason not in _DATA_REASONS,
+    )
+
+
+def _compute_precision_ratio(state: LearnerState, task: str) -> float:
+    """Return that of the challenger's sums to the incumbent's, or 1 unless both had privacy budgets."""
+    new, old = (
+        math.fsum(finishing.subject_weight_sum for finishing in list_finishings(record))
+        for record in (state.get_record(task), state.get_served_record(task))
+    )
+    return new / old if new and old else 1.0
 
 
 class StartPhase:
@@ -180,15 +229,7 @@ class ComparisonPhase:
             cycle = replace(cycle, next_reason=cycle.reason if is_repeated else None)
             return _discard_challenger(state, sealed, cycle, "incomplete")
         state = replace(state, incomplete_count=0)
-        if not is_forced and not prefers_challenger(
-            cycle.gains,
-            changed_tasks=cycle.changed_tasks,
-            new_task_count=len(changed_tasks.difference(incumbent.heads)),
-            repaired_task_count=sum(
-                set(list_mismatches(state, sealed, task)) < set(list_mismatches(state.served, sealed, task))
-                for task in changed_tasks.intersection(incumbent.heads)
-            ),
-        ):
+        if not is_forced and not _judge_challenger(state, sealed, cycle, changed_tasks):
             return _discard_challenger(state, sealed, cycle, "discarded")
         data, state = promote_challenger(state, sealed, absent_tasks=absent_tasks)
         step = Step(

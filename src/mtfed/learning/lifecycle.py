@@ -141,7 +141,11 @@ def _start_cycle(state: LearnerState, context: PlanningContext, cycle: Cycle) ->
         return start_challenger(state, replace(cycle, peak_rate=full_rate, is_restart=True))
     if not tasks and state.incumbent is None:
         return replace(state, cycle=replace(cycle, peak_rate=full_rate))
-    if previous and not state.incumbent and previous.trains_served_model:
+    if (
+        previous is None
+    ):  # An upgrade has dropped an unfinished cycle, or that of a release with biased heads.
+        cycle = replace(cycle, changed_tasks=tuple(tasks))
+    elif not state.incumbent and previous.trains_served_model:
         event_counts = estimate_event_counts(
             context.settings.tasks, context.capped_totals, state.squared_errors
         )

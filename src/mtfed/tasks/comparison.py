@@ -15,6 +15,7 @@ FIELD_NAME = "comparison"
 TERM_WEIGHTS = (1.0, 0.5, 0.3)
 TERM_BOUND = 1.16
 """The norm of `TERM_WEIGHTS`, rounded up."""
+UNKNOWN_GAIN = PairedGain(value=0.0, standard_error=1.0)
 
 _OUTCOME_BOUND = 0.5
 """A lower one would clip mostly the positives, and so favor the model with the lower risks."""
@@ -37,7 +38,7 @@ def estimate_gain(
     )
     noise_scale = NOISE_RATIO * TERM_BOUND * math.sqrt(noise_ratio * (1 + CONSTANT_NOISE_VARIANCE))
     if count < _MINIMUM_COUNT_RATIO * noise_scale / TERM_WEIGHTS[-1]:
-        return PairedGain(value=0.0, standard_error=1.0)
+        return UNKNOWN_GAIN
     unit = compute_difference_bound(task, squared_error) / (count * squared_error)
     error = math.sqrt(max(square_total, 0) + noise_scale * noise_scale)
     return PairedGain(value=unit * total, standard_error=unit * error)

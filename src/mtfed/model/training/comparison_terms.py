@@ -6,8 +6,11 @@ import numpy as np
 import torch
 
 from mtfed.codec import Model
+from mtfed.data.dataset import Dataset
+from mtfed.model.encoders.architectures import BuiltinEncoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.losses import create_task_loss
+from mtfed.model.noise import KeyedNoise, derive_key
 from mtfed.model.training.local_round import RoundContext
 from mtfed.model.training.subject_rows import (
     SUBJECT_ROW_COUNT,
@@ -25,16 +28,47 @@ _MAXIMUM_SQUARED_ERROR = 1e12
 
 
 def compute_comparison_sums(context: RoundContext) -> Iterator[SubjectSum]:
-    """Score both models on the same validation rows. A site without `reports_metrics` sends only noise."""
-    directive, dataset = context.directive, context.dataset.validation
+    """Score both models on the same validation rows. A site without `reports_metrics` sends only noise.
+
+    A privacy budget bounds what a model can memorize, and such a site reserves no subjects. So it also scores
+    its training subjects, unless the round needs its time for training.
+    """
+    directive, site = context.directive, context.dataset
     if not directive.comparison_bounds.keys() & directive.loss_weights.keys():
         return
-    if not context.reports_metrics:
-        dataset = dataset.select_rows(slice(0))
-    sample = sample_validation_subjects(context, dataset, directive.loss_weights)
-    rows = draw_subject_rows(dataset, directive, context.key, subjects=sample)
+    validation = site.validation if context.reports_metrics else site.validation.select_rows(slice(0))
+    subjects = sample_validation_subjects(context, validation, directive.loss_weights)
+    rows = draw_subject_rows(validation, directive, context.key, subjects=subjects)
+    parts = [_compute_differences(context, validation, rows)]
+    if context.has_budget and context.reports_metrics and context.inputs.subspace is None:
+        parts.append(_compute_differences(context, site.training, _draw_training_rows(context)))
+    for task in parts[0]:
+        differences = np.concatenate([part[task] for part in parts])
+        yield SubjectSum(
+            task=task,
+            field=FIELD_NAME,
+            terms=np.power.outer(differences, [1, 2, 0]) * TERM_WEIGHTS,
+            subject_ids=np.arange(len(differences)),
+            bound=TERM_BOUND,
+            spends_budget=context.reports_metrics,
+            constant_noise_variance=CONSTANT_NOISE_VARIANCE,
+        )
+
+
+def _draw_training_rows(context: RoundContext) -> SubjectRows:
+    """Return rows on which two models take no longer than a training round. No draw depends on the data."""
+    dataset, directive = context.dataset.training, context.directive
+    rate = 1.0 if isinstance(context.encoder.module, BuiltinEncoder) else 0.5
+    noise = KeyedNoise(derive_key(context.key, "comparison sample"), dataset.subject_index.subject_ids)
+    subjects = dict.fromkeys(directive.loss_weights, np.flatnonzero(noise.draw_uniform() < rate))
+    return draw_subject_rows(dataset, directive, context.key, SUBJECT_ROW_COUNT // 2, subjects=subjects)
+
+
+def _compute_differences(context: RoundContext, dataset: Dataset, rows: SubjectRows) -> dict[str, Doubles]:
+    """Return each subject's bounded difference, for each compared task."""
+    directive, results = context.directive, {}
     incumbent_errors, challenger_errors = (
-        _compute_squared_errors(context, model, rows)
+        _compute_squared_errors(context, model, dataset, rows)
         for model in (context.inputs.served, context.inputs.base)
     )
     for index, task in enumerate(directive.loss_weights):
@@ -45,20 +79,14 @@ def compute_comparison_sums(context: RoundContext) -> Iterator[SubjectSum]:
         differences = weights * (incumbent_errors - challenger_errors)[:, index]
         subjects = np.unique(rows.subject_indexes[weights > 0])
         differences = np.bincount(rows.subject_indexes, differences)[subjects]
-        differences = np.clip(differences / directive.comparison_bounds[task], -1, 1)
-        yield SubjectSum(
-            task=task,
-            field=FIELD_NAME,
-            terms=np.power.outer(differences, [1, 2, 0]) * TERM_WEIGHTS,
-            subject_ids=subjects,
-            bound=TERM_BOUND,
-            spends_budget=context.reports_metrics,
-            constant_noise_variance=CONSTANT_NOISE_VARIANCE,
-        )
+        results[task] = np.clip(differences / directive.comparison_bounds[task], -1, 1)
+    return results
 
 
-def _compute_squared_errors(context: RoundContext, model: Model, rows: SubjectRows) -> Doubles:
-    directive, features = context.directive, context.dataset.validation.features
+def _compute_squared_errors(
+    context: RoundContext, model: Model, dataset: Dataset, rows: SubjectRows
+) -> Doubles:
+    directive, features = context.directive, dataset.features
     errors = np.empty(rows.targets.shape)
     for block in iterate_blocks(context, rows, SUBJECT_ROW_COUNT):
         outputs = compute_outputs(
