@@ -546,6 +546,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A truncated record of a revocation was accepted](truncated-admin-record.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
+- [Four sizes that grew past a fixed limit](unbounded-requests.md)
 - [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)

@@ -112,6 +112,13 @@ async def test_invitation_is_private_and_needs_the_token(cluster, tmp_path):
             await client.get_status()
 
 
+async def test_the_longest_site_ids_get_distinct_invitation_files(cluster, tmp_path):
+    site_ids = {"\U00020bb7" * 63 + last for last in "\U00020bb7\U00020bb8"}
+    await run_command("admin", "invite", *site_ids)
+    paths = list(tmp_path.glob("*.invitation.json"))
+    assert {json.loads(path.read_bytes())["site_id"] for path in paths} == site_ids
+
+
 @pytest.mark.parametrize("version", [0, 7, BACKUP_VERSION - 2, BACKUP_VERSION])
 def test_export_rebuilds_any_version(backup, tmp_path, version):
     source = ("--backup", backup.directory)

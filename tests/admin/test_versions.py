@@ -2,11 +2,14 @@
 
 import asyncio
 import math
+from unittest.mock import AsyncMock
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 import mtfed
+from mtfed.admin import listings
 from mtfed.admin.backup import open_backup
 from mtfed.cli.output import format_time
 from mtfed.protocol.base import encode
@@ -63,6 +66,27 @@ async def test_a_tag_survives_a_crash_and_selects_the_export(tmp_path, sites_dir
         await run_command("admin", "untag", TAG)
         with pytest.raises(ConfigurationError, match="the tags are: none"):
             await run_command("export", "--tag", TAG, "--snapshot", tmp_path / "third")
+
+
+async def test_a_listing_of_many_sites_asks_for_few_manifests_at_a_time(backup):
+    """A replica needs 17 ms for a manifest of 2,500 sites with 256 tasks, and a request times out in 10 s."""
+    archive, versions = open_backup(backup.directory), range(BACKUP_VERSION + 1)
+    site_id = (await archive.list_site_ids())[0]
+
+    async def read_listings():
+        return (
+            await listings.list_versions(archive, versions, best_versions={}),
+            await listings.list_site_contributions(archive, site_id),
+        )
+
+    expected = await read_listings()
+    results = [replace(result, update_count=8000) for result in await archive.get_rounds(0)]
+    spies = [AsyncMock(wraps=archive.list_validation), AsyncMock(wraps=archive.list_contributions)]
+    archive.list_validation, archive.list_contributions = spies
+    archive.get_rounds = AsyncMock(return_value=results)
+    archive.list_site_ids = AsyncMock(return_value=[site_id] * 8000)
+    assert await read_listings() == expected
+    assert [max(call.args[-1] for call in spy.await_args_list) for spy in spies] == [4, 4]
 
 
 async def test_invalid_tags_are_refused(tmp_path):

@@ -87,6 +87,32 @@ async def test_ranges_are_sorted_and_paged(store):
     assert set(await list_keys("")) >= {"s", "s0", *keys}
 
 
+async def test_etcd_reads_a_long_range_in_bounded_requests_at_one_revision(tmp_path, monkeypatch):
+    """The records of 4,000 sites with 256 long task names exceeded the timeout of a single request."""
+    keys, call_endpoint, entry_counts = [f"s/{index:04}" for index in range(1100)], Gateway.call_endpoint, []
+
+    async def write_after_each_read(gateway, path, request, response_type, **options):
+        response = await call_endpoint(gateway, path, request, response_type, **options)
+        if path == "/v3/kv/range" and request["key"].startswith(b"s/"):
+            entry_counts.append(len(response.kvs))
+            await put_keys(store, **{keys[-1]: b"changed", "s/added": b""})
+        return response
+
+    async with create_cluster(tmp_path, 1) as cluster:
+        await cluster.start()
+        store = cluster.replicas[0].store
+        revision = await put_keys(store, **dict.fromkeys(keys, b""))
+        monkeypatch.setattr(Gateway, "call_endpoint", write_after_each_read)
+        listing = await store.get_range("s/")
+        assert listing.entries == [Entry(key, b"", revision) for key in keys]
+        assert revision <= listing.revision < (await store.get_range(keys[-1])).entries[0].revision
+        for limit in (500, 501):
+            assert (await store.get_range("s/", first_key=keys[7], limit=limit)).entries == listing.entries[
+                7 : 7 + limit
+            ]
+    assert max(entry_counts) <= 500
+
+
 async def test_watch_yields_whole_transactions_until_they_are_compacted(store):
     large_value = bytes(300_000)
     first = await put_keys(store, a=large_value, b=b"")

@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from mtfed.admin.client import AdminClient, report_unsaved_invitations, split_invitations, validate_new_name
-from mtfed.protocol.base import format_json
+from mtfed.protocol.base import format_json, hash_bytes
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.concurrency import call_in_threads, map_concurrently
@@ -18,6 +18,8 @@ from mtfed.storage.seed import get_sites
 
 _COLUMN_SEPARATORS = frozenset(',;\t"')
 _HEADERS = frozenset({"site", "sites", "siteid", "sitename", "id", "name", "hospital", "hospitals"})
+_MAXIMUM_FILE_NAME_SIZE = 255
+"""In bytes. A site ID has up to 64 characters of 4 bytes."""
 
 
 def read_site_ids(path: Path) -> list[str]:
@@ -43,7 +45,15 @@ def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, P
         other_id = spellings.setdefault(validate_new_name("site ID", site_id).casefold(), site_id)
         if other_id != site_id:
             raise ConfigurationError(f"the site IDs {other_id} and {site_id} differ only in letter case")
-    return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
+    return {site_id: output_directory / _create_file_name(site_id) for site_id in spellings.values()}
+
+
+def _create_file_name(site_id: str) -> str:
+    """A name that no file can have keeps the start of `site_id`, and a hash that distinguishes it."""
+    name = f"{site_id}.invitation.json"
+    if len(name.encode()) <= _MAXIMUM_FILE_NAME_SIZE:
+        return name
+    return f"{site_id[:48]}-{hash_bytes(site_id.encode())[:16]}.invitation.json"
 
 
 async def list_skip_reasons(client: AdminClient) -> dict[str, Literal["departed", "enrolled", "restored"]]:

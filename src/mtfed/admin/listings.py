@@ -14,6 +14,9 @@ from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.validation import BestVersion, ValidationSummary
 
+_UPDATES_PER_PAGE = 2**15
+"""A replica scans the concurrent pages within one request's timeout, and a manifest has up to 5 kB a site."""
+
 
 class ListedVersion(VersionRecord, frozen=True, kw_only=True):
     """Its `stale_tasks` has the record's `marked_tasks`."""
@@ -50,15 +53,17 @@ async def list_versions(
             for record in await archive.list_versions(first_version, version_count)
         ]
 
-    return await _read_pages(archive, read_page, versions)
+    site_count = max(result.update_count for result in results)
+    return await _read_pages(archive, read_page, versions, site_count=site_count)
 
 
 async def list_site_contributions(archive: Archive, site_id: str) -> list[SiteContribution]:
     """Return the update of `site_id` in every version that contains one."""
-    if site_id not in await archive.list_site_ids():
+    if site_id not in (site_ids := await archive.list_site_ids()):
         raise ConfigurationError(f"site {site_id} was never invited; `mtfed status --sites` lists the IDs")
     versions = range((await archive.get_latest()).version + 1)
-    return await _read_pages(archive, partial(archive.list_contributions, site_id), versions)
+    read_page = partial(archive.list_contributions, site_id)
+    return await _read_pages(archive, read_page, versions, site_count=len(site_ids))
 
 
 async def list_influenced_tags(archive: Archive, site_id: str) -> dict[str, int]:
@@ -74,11 +79,16 @@ async def list_influenced_tags(archive: Archive, site_id: str) -> dict[str, int]
 
 
 async def _read_pages(
-    archive: Archive, read_page: Callable[[int, int], Awaitable[Sequence[T]]], versions: range
+    archive: Archive,
+    read_page: Callable[[int, int], Awaitable[Sequence[T]]],
+    versions: range,
+    *,
+    site_count: int,
 ) -> list[T]:
+    page_length = min(_UPDATES_PER_PAGE // max(site_count, 1), MAXIMUM_VERSION_COUNT)
     pages = await archive.map_items(
         "Reading manifests",
-        lambda start: read_page(start, min(MAXIMUM_VERSION_COUNT, versions.stop - start)),
-        versions[::MAXIMUM_VERSION_COUNT],
+        lambda start: read_page(start, min(page_length, versions.stop - start)),
+        versions[::page_length],
     )
     return [item for page in pages for item in page]

@@ -9,6 +9,8 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.collection import UpdateCollector
 from mtfed.masking.holder import hash_sealed_set
+from mtfed.protocol.base import encode
+from mtfed.protocol.client import MAXIMUM_RESPONSE_SIZE
 from mtfed.protocol.errors import ErrorCode, RequestError, RoundRefusedError, UnavailableError
 from mtfed.protocol.masking import Envelope
 from mtfed.protocol.rounds import Receipt
@@ -20,6 +22,8 @@ _MINIMUM_BATCH_LENGTH = 16
 _BATCH_LENGTH_LIMITS = (128, 1024)
 _BATCHES_PER_ROUND = 4
 """A key holder has one request in flight. So few, large batches let it keep up with a busy replica."""
+_MAXIMUM_BATCH_SIZE = MAXIMUM_RESPONSE_SIZE // 2
+"""In bytes. An envelope grows with its site's tasks, so the batch length does not bound the response."""
 
 
 @dataclass
@@ -46,6 +50,7 @@ class EnvelopeRelay:
         receipts, end = list(view.receipts.values()), request.known_count + self._get_batch_length()
         is_sealed, index = view.round.state is RoundState.SEALED, terms.holder_ids.index(site_id)
         envelopes = await self._read_envelopes(record, receipts[request.known_count : end], index)
+        envelopes = _limit_batch_size(envelopes)
         is_complete = is_sealed and request.known_count + len(envelopes) >= len(receipts)
         return EnvelopesResponse(
             envelopes=tuple(envelopes),
@@ -75,3 +80,13 @@ class EnvelopeRelay:
             raise UnavailableError(str(error)) from error
         collected = itertools.takewhile(lambda receipt: receipt.site_id in collection.envelopes, receipts)
         return [collection.envelopes[item.site_id].select_envelope(item, index) for item in collected]
+
+
+def _limit_batch_size(envelopes: list[Envelope]) -> list[Envelope]:
+    """Return the first of `envelopes`, up to the one that reaches `_MAXIMUM_BATCH_SIZE`."""
+    size = 0
+    for count, envelope in enumerate(envelopes, start=1):
+        size += len(encode(envelope))
+        if size >= _MAXIMUM_BATCH_SIZE:
+            return envelopes[:count]
+    return envelopes

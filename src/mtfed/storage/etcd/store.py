@@ -12,6 +12,8 @@ from mtfed.storage.etcd.gateway import TIMEOUT_SECONDS, Gateway, Header, Message
 from mtfed.storage.metadata import Change, Entry, Listing, check_transaction, get_range_end
 
 _EMPTY_RANGE = {"key": b"\0"}
+_ENTRIES_PER_REQUEST = 500
+"""Each request has a fixed timeout, and the record of a site with 256 tasks can exceed 100 kB."""
 
 
 class _KeyValue(Message, frozen=True, kw_only=True):
@@ -23,6 +25,7 @@ class _KeyValue(Message, frozen=True, kw_only=True):
 class _Response(Message, frozen=True, kw_only=True):
     header: Header
     kvs: list[_KeyValue] = []
+    more: bool = False
     succeeded: bool = False
 
 
@@ -56,9 +59,21 @@ class EtcdStore:
         self._report_corruption = report_corruption
 
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
-        request = {**_describe_range(prefix, first_key), "limit": limit, "revision": self._read_revision}
-        response = await self._read_range(request)
-        return Listing(list(map(self._parse_entry, response.kvs)), response.header.revision)
+        """A long range takes several requests, which all read at the revision of the first."""
+        entries: list[Entry] = []
+        revision = 0
+        while True:
+            request = {
+                **_describe_range(prefix, first_key),
+                "limit": min(limit - len(entries), _ENTRIES_PER_REQUEST) if limit else _ENTRIES_PER_REQUEST,
+                "revision": self._read_revision or revision,
+            }
+            response = await self._read_range(request)
+            revision = revision or response.header.revision
+            entries += map(self._parse_entry, response.kvs)
+            if not response.more or len(entries) == limit:
+                return Listing(entries, revision)
+            first_key = entries[-1].key + "\0"
 
     async def fetch_position(self) -> MetadataPosition:
         header = (await self._read_range(_EMPTY_RANGE)).header
