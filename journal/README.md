@@ -551,7 +551,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
 - [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
-- [A challenger without any known gain is promoted (open)](unknown-gain-promotes.md)
+- [A challenger without any known gain was promoted](unknown-gain-promotes.md)
+- [A mean risk that was mostly noise had no mark](unmarked-noisy-mean.md)
+- [An upgrade kept the model of an unfinished cycle](upgrade-kept-an-unfinished-model.md)
+- [A multiclass task had no head if each site lacked another class](complementary-classes.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
 - [Unknown visit concepts, classes and dispositions had silent defaults](unknown-visits-and-dispositions.md)
