@@ -1,5 +1,6 @@
 """New patients, whose labels follow the served model or do not."""
 
+import copy
 import dataclasses
 
 import numpy as np
@@ -30,3 +31,21 @@ def test_a_tenth_more_patients_start_a_cycle_only_if_they_have_drifted(tmp_path,
     for _ in range(4):
         federation.run_round()
     assert federation.state.cycle.reason is expected
+
+
+def test_a_drift_is_found_again_after_a_restore_has_undone_its_cycle(tmp_path):
+    datasets = [create_rows(1100, {"days": define_value(0)}, seed=seed) for seed in range(5)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, [])
+    for index, rows in enumerate(datasets):
+        federation.set_dataset(f"site-{index}", split_rows(rows, 1000))
+    finish_cycle(federation)
+    federation.run_round()
+    restored = copy.copy(federation)  # It shares the sites, and so their baselines.
+    for index, rows in enumerate(datasets):
+        labels = {"days": rows.labels["days"] + np.float32(2) * (rows.subject_ids >= 1000)}
+        federation.set_dataset(f"site-{index}", split_rows(dataclasses.replace(rows, labels=labels), 1100))
+    for item in (federation, restored):
+        assert item.state.cycle.reason is CycleReason.START
+        for _ in range(5):
+            item.run_round()
+        assert item.state.cycle.reason is CycleReason.SHIFT

@@ -59,6 +59,8 @@ class Baseline(Struct, frozen=True, kw_only=True):
     model_hash: str | None = None
     mean_loss: float = 0.0
     """The validation loss of that model, in the site's first round after the cycle's end."""
+    earlier_losses: tuple[tuple[Count, str, float], ...] = ()
+    """`version`, `model_hash` and `mean_loss` of earlier cycles, which a restore can bring back."""
 
 
 class PairedGain(Struct, frozen=True, kw_only=True):

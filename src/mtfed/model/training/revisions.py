@@ -20,6 +20,7 @@ from mtfed.protocol.validation import Baseline
 
 _REVISED_FRACTION = 0.05
 """Of the subjects for their removal or their features, and of the variance for their labels."""
+_EARLIER_CYCLE_COUNT = 32
 _LABEL_SUBJECT_COUNT = 4096
 _FEATURE_SUBJECT_COUNT = 256
 _SUBJECT_DTYPE = np.dtype(
@@ -30,13 +31,18 @@ _SUBJECT_DTYPE = np.dtype(
 Subjects = NDArray[np.void]
 
 
-def add_revision_flags(context: RoundContext) -> None:
-    """Take each task's baseline in the site's first round of a cycle, and compare with it afterwards."""
+def update_baselines(context: RoundContext) -> None:
+    """Take each task's baseline in the site's first round of a cycle."""
     baselines, dataset = context.inputs.baselines, context.initial_training
     version = context.directive.cycle_version
     for task in dataset.labels:
         if task not in baselines or baselines[task].version != version:
             baselines[task] = _replace_baseline(dataset, task, version, baselines.get(task))
+
+
+def add_revision_flags(context: RoundContext) -> None:
+    """Compare each task's data with the baseline that `update_baselines` has taken."""
+    baselines, dataset = context.inputs.baselines, context.initial_training
     for task, statistics in context.statistics.items() if context.directive.checks_revisions else ():
         if baselines[task].is_revised or _is_revised(dataset, task, baselines[task]):
             statistics["validation"]["revised_subject_count"] = context.sampler.task_subject_counts[task]
@@ -57,7 +63,15 @@ def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Basel
     if previous is None:
         return baseline
     is_revised = previous.is_revised or _is_revised(dataset, task, previous)
+    losses = previous.earlier_losses
+    if previous.model_hash is not None:
+        losses = (*losses, (previous.version, previous.model_hash, previous.mean_loss))
+    earlier_losses = tuple(entry for entry in losses if entry[0] < version)[-_EARLIER_CYCLE_COUNT:]
+    baseline = replace(baseline, earlier_losses=earlier_losses)
     if version < previous.version:  # A restore has brought back an earlier cycle.
+        for cycle_version, model_hash, mean_loss in losses:
+            if cycle_version == version:
+                baseline = replace(baseline, model_hash=model_hash, mean_loss=mean_loss)
         return replace(baseline, is_revised=is_revised or version < previous.revision_version)
     return replace(baseline, revision_version=version if is_revised else previous.revision_version)
 

@@ -18,7 +18,7 @@ from mtfed.model.training.label_scale_terms import compute_label_scale_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.local_steps import train_locally
 from mtfed.model.training.path_terms import compile_path_kernel
-from mtfed.model.training.revisions import add_revision_flags
+from mtfed.model.training.revisions import add_revision_flags, update_baselines
 from mtfed.model.training.sampling import RowSampler, compute_head_subject_limit
 from mtfed.model.training.subject_sums import SubjectSum, SumFunction, store_sum
 from mtfed.model.training.training_features import TrainingFeatures
@@ -155,6 +155,7 @@ def _add_sums_and_reports(context: RoundContext, sent_fields: Collection[tuple[s
         if (item.task, item.field) not in sent_fields:
             store_sum(context, item, item.sum_terms())
     if context.reports_metrics:
+        update_baselines(context)
         add_validation_statistics(context)
         add_revision_flags(context)
 
