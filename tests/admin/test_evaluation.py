@@ -25,6 +25,7 @@ from tests.admin.commands import run_command
 from tests.admin.federation import write_federation
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import write_dataset
+from tests.site.test_privacy import set_policy
 from tests.support.commands import invoke_successfully
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -186,3 +187,20 @@ async def test_the_dashboard_and_the_file_show_the_card_with_names_as_text(start
         await run_command("report", "--tag", "clinical", "--output-directory", tmp_path / "card")
     async with open_in_chromium((tmp_path / "card/model_card.html").as_uri()) as page:
         await check_card(page)
+
+
+async def test_a_refresh_without_counts_keeps_the_earlier_figures(start_tagged_cluster, tmp_path):
+    async with start_tagged_cluster([write_site(tmp_path / "data")] * 3) as cluster:
+        first = await evaluate_tag()
+        assert get_result(first)["metrics"]
+        for site in cluster.sites.values():
+            await site.kill()
+            set_policy(site.state, allows_evaluation=False)
+        for site in cluster.sites.values():
+            await site.start()
+        for _ in range(2):
+            card = await evaluate_tag("--refresh")
+            manifest = await cluster.admin.get_manifest(card["evaluation_version"])
+            assert not any(outputs[0].site_count for outputs in manifest.evaluation.tasks.values())
+            assert get_result(card) == get_result(first)
+            assert card["tasks"]["mortality"]["earlier_evaluation_version"] == first["evaluation_version"]

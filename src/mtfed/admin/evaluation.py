@@ -11,7 +11,7 @@ from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.evaluation import MAXIMUM_REFUSAL_COUNT
 from mtfed.reporting.card_page import format_card_document
-from mtfed.reporting.model_card import ModelCard, create_model_card, find_evaluation_version
+from mtfed.reporting.model_card import ModelCard, create_model_card, list_evaluation_manifests
 from mtfed.storage.files import write_atomically
 
 _POLL_SECONDS = 1.0
@@ -22,20 +22,17 @@ async def read_model_card(archive: Archive, version: int | None) -> ModelCard:
     """Return the card of `version` (None: the latest), from verified manifests."""
     latest = await archive.get_manifest()
     manifest = latest if version is None else await archive.get_manifest(version)
-    evaluation_version = await find_evaluation_version(latest, manifest.version, archive.get_manifest)
-    evaluation_manifest = (
-        None if evaluation_version is None else await archive.get_manifest(evaluation_version)
-    )
+    evaluations = await list_evaluation_manifests(latest, manifest, archive.get_manifest)
     commit_times = {
         item.version: (await archive.list_rounds(item.round_number, 1))[0].finished_at
-        for item in filter(None, (manifest, evaluation_manifest))
+        for item in (manifest, *evaluations[:1])
     }
     definition = await archive.read_definition(
         await archive.get_manifest(manifest.served_specification_version)
     )
     tags = await archive.get_tags()
     return await asyncio.to_thread(
-        create_model_card, definition, manifest, evaluation_manifest, tags=tags, commit_times=commit_times
+        create_model_card, definition, manifest, evaluations, tags=tags, commit_times=commit_times
     )
 
 

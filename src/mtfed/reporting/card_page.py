@@ -86,6 +86,11 @@ def list_warnings(card: ModelCard) -> list[str]:
 
 def _list_problems(task: TaskCard) -> list[str]:
     problems = [_HEAD_WARNINGS[task.state]] if task.state in _HEAD_WARNINGS else []
+    if task.earlier_evaluation_version:
+        problems.append(
+            f"the last evaluation got no counts, so the figures are those of the earlier one "
+            f"in the manifest of version {task.earlier_evaluation_version}"
+        )
     if task.pending_site_count:
         problems.append(
             f"{task.pending_site_count} of its sites still lacked the version or the time to score it; "
@@ -96,7 +101,10 @@ def _list_problems(task: TaskCard) -> list[str]:
     if not task.held_out and task.changed_version:
         problems.append("it missed its quorum in the round of the evaluation; repeat with --refresh")
     elif task.held_out and not any(result.site_count for result in task.held_out.values()):
-        problems.append("no site has sent counts, which needs held_out labels and the site's consent")
+        problems.append(
+            "no site has sent counts, which needs held_out labels of the version's definition, and the "
+            "site's consent"
+        )
     elif not all(result.metrics or result.omission for result in task.held_out.values()):
         problems.append(
             "the held-out subjects, those of a class, or those with the most rows are too few to tell from "

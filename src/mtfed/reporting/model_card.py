@@ -1,8 +1,10 @@
 """What a model card states about one version. It is also the content of `metrics.json`."""
 
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Literal
+
+from msgspec import UNSET, UnsetType
 
 from mtfed.protocol.base import Struct
 from mtfed.protocol.definition import Definition
@@ -23,6 +25,8 @@ class TaskCard(Struct, frozen=True, kw_only=True):
     """Those that had not yet downloaded the version."""
     held_out: dict[str, OutputMetrics] = {}
     """By output. It is empty without an evaluation, and if the task missed its quorum in that round."""
+    earlier_evaluation_version: int | UnsetType = UNSET
+    """The version whose manifest has the task's counts, if the last evaluation got none."""
 
 
 class ModelCard(Struct, frozen=True, kw_only=True):
@@ -56,20 +60,41 @@ async def find_evaluation_version(
     return versions[version]
 
 
+async def list_evaluation_manifests(
+    latest: Manifest, manifest: Manifest, get_manifest: Callable[[int], Awaitable[Manifest]]
+) -> list[Manifest]:
+    """Return those that evaluate the version of `manifest`, newest first, until each task has counts."""
+    manifests: list[Manifest] = []
+    tasks = {name for name, head in manifest.heads.items() if head.changed_version}
+    while (version := await find_evaluation_version(latest, manifest.version, get_manifest)) is not None:
+        manifests.append(await get_manifest(version))
+        if not (tasks := {name for name in tasks if not _has_counts(manifests[-1], name)}):
+            break
+        latest = await get_manifest(version - 1)
+    return manifests
+
+
+def _has_counts(manifest: Manifest, task: str) -> bool:
+    outputs = manifest.evaluation.tasks.get(task, ()) if manifest.evaluation else ()
+    return any(output.site_count for output in outputs)
+
+
 def create_model_card(
     definition: Definition,
     manifest: Manifest,
-    evaluation_manifest: Manifest | None,
+    evaluation_manifests: Sequence[Manifest],
     *,
     tags: Mapping[str, int],
     commit_times: Mapping[int, float | None],
 ) -> ModelCard:
-    """`commit_times` has the Unix time of each of the two manifests, by version."""
+    """`commit_times` has the Unix time of `manifest` and of the last evaluation, by version."""
     times = {version: datetime.fromtimestamp(time, UTC) for version, time in commit_times.items() if time}
-    evaluation = evaluation_manifest and (evaluation_manifest.evaluation or None)
+    evaluation_manifest = next(iter(evaluation_manifests), None)
     tasks = {}
     for name, settings in sorted(manifest.settings.tasks.items()):
         head, task_type = manifest.heads[name], create_task_type(settings)
+        source = next((item for item in evaluation_manifests if _has_counts(item, name)), evaluation_manifest)
+        evaluation = source and (source.evaluation or None)
         outputs = evaluation.tasks.get(name, ()) if evaluation and head.changed_version else ()
         output_type = create_task_type(task_type.output_settings)
         titles = [f"{name}: {text}" for text in task_type.output_titles] or [name]
@@ -83,6 +108,9 @@ def create_model_card(
                 title: estimate_metrics(counts, output_type.settings, is_continuous=output_type.is_continuous)
                 for title, counts in zip(titles, outputs, strict=False)
             },
+            earlier_evaluation_version=source.version
+            if source and source is not evaluation_manifest
+            else UNSET,
         )
     return ModelCard(
         federation=definition.name,

@@ -15,7 +15,7 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.reporting.card_page import create_card_page
 from mtfed.reporting.elements import Element
-from mtfed.reporting.model_card import create_model_card, find_evaluation_version
+from mtfed.reporting.model_card import create_model_card, list_evaluation_manifests
 
 
 @dataclass
@@ -52,16 +52,14 @@ class ReplicaSource:
 
         with self._health.translate_store_errors():
             latest = await history.get_manifest(self._view.round.latest)
-            versions = [
-                version,
-                *filter(None, [await find_evaluation_version(latest, version, get_manifest)]),
-            ]
-            manifests = [await get_manifest(item) for item in versions]
+            manifest = await get_manifest(version)
+            evaluations = await list_evaluation_manifests(latest, manifest, get_manifest)
+            versions = [item.version for item in (manifest, *evaluations[:1])]
             card = await asyncio.to_thread(
                 create_model_card,
-                await history.get_definition(manifests[0].served_specification_version),
-                manifests[0],
-                manifests[1] if len(manifests) > 1 else None,
+                await history.get_definition(manifest.served_specification_version),
+                manifest,
+                evaluations,
                 tags=self._view.tags.versions,
                 commit_times={item: await history.get_commit_time(item) for item in versions},
             )
