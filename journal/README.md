@@ -212,6 +212,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site's commands read its directory without its policy](commands-read-without-the-policy.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
+- [A multiclass task had no head if each site lacked another class](complementary-classes.md)
 - [Two concurrent drains stopped a majority](concurrent-drains.md)
 - [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)
 - [A member that reconnected copied a running leader's corrupt database](copied-corrupt-database.md)
@@ -431,6 +432,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
 - [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
 - [Referral hospitals and specialty sites withheld correct labels](referral-sites-withheld.md)
+- [`evaluate --refresh` erased a task's figures](refresh-erased-the-card.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [Under a budget, a refusal of the data is an exact test (open)](refusals-under-a-budget.md)
@@ -446,6 +448,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Replacing a majority locked out an intact replica](replaced-majority.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
+- [A restore hid a drift for good](restore-hid-a-drift.md)
 - [After a restore, a shift of the data was never found again](restore-lost-a-shift.md)
 - [A restore revived a key that an operator had replaced](restore-misordered-key-changes.md)
 - [A restore undid a revocation](restore-revocations.md)
@@ -552,13 +555,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
 - [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
 - [A challenger without any known gain was promoted](unknown-gain-promotes.md)
-- [A mean risk that was mostly noise had no mark](unmarked-noisy-mean.md)
-- [An upgrade kept the model of an unfinished cycle](upgrade-kept-an-unfinished-model.md)
-- [A multiclass task had no head if each site lacked another class](complementary-classes.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
 - [Unknown visit concepts, classes and dispositions had silent defaults](unknown-visits-and-dispositions.md)
 - [A head was `fresh` on an encoder or a definition that it was not fitted to](unmarked-heads.md)
+- [A mean risk that was mostly noise had no mark](unmarked-noisy-mean.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
 - [The unmeasured cells of an unpivoted table become events](unmeasured-cells-became-events.md)
 - [An unreadable or full disk kept the others from a cold start](unreadable-disk-blocked-cold-start.md)
@@ -567,6 +568,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A replacement that never started evicted a healthy replica](unstarted-replacement-evicted-replica.md)
 - [A replica loaded a certificate that no client accepts](unverified-certificate.md)
 - [Beside a site without reports, the upgrade cleared a true alert](upgrade-cleared-an-alert.md)
+- [An upgrade kept the model of an unfinished cycle](upgrade-kept-an-unfinished-model.md)
 - [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
 - [After the upgrade from 0.4.0, the best version could be an obsolete one](upgrade-mixed-scores.md)
 - [One upgraded replica joined a cluster of the former release](upgraded-replica-joined-old-cluster.md)
