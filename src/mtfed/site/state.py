@@ -184,7 +184,7 @@ class SiteState:
 
     def write_policy_copy(self, policy: Policy) -> None:
         with contextlib.suppress(PermissionError):  # A command of another user wrote the copy.
-            if policy == self.read_policy_copy():
+            if PolicyCopy(policy=policy) == read_recomputable_file(self.policy_copy_path, PolicyCopy):
                 return
         write_atomically(self.policy_copy_path, encode_file(PolicyCopy(policy=policy)))
 
