@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import shutil
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -23,6 +24,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, LedgerFile, PrivacyLedger
 from mtfed.tasks.statistics import flatten_statistics
+from mtfed.updates import encoding
 from tests.aggregation.federation import decode_statistics
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
@@ -85,7 +87,8 @@ def test_nothing_is_released_without_a_durable_record(tmp_path):
         ledger.release_sums(np.zeros(3), BUDGET.round_cost)
 
 
-async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation):
+async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation, monkeypatch):
+    monkeypatch.setattr(encoding, "pack_update", pack_update := mock.Mock(wraps=encoding.pack_update))
     federation = await start_federation(minimum_site_count=2)
     site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
     await perform_dry_run(site.directory)
@@ -107,10 +110,13 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     assert await federation.list_contributors(version) == ["beta"]
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
     assert sum(bool(update.step_scales) for update in updates) == 2  # A validation round spends nothing.
+    lane_lengths = {  # A linear path's lanes precede the statistics.
+        call.args[0].round_number: call.kwargs["packed_lengths"] for call in pack_update.call_args_list
+    }
     for update, task in itertools.product(updates, TASKS):
-        residues = np.frombuffer(update.segments[task], FIXED_POINT_TYPE)
-        if update.step_scales:  # Round 1 has no linear path, whose lanes precede the statistics.
-            residues = residues[-len(updates[0].segments[task]) // FIXED_POINT_TYPE.itemsize :]
+        residues = np.frombuffer(update.segments[task], FIXED_POINT_TYPE)[
+            lane_lengths[update.round_number][task] :
+        ]
         terms = decode_statistics(residues, EMBEDDING_SIZE + 1 if update.step_scales else None)
         assert not flatten_statistics(terms["validation"]).any()
     assert not (await get_budget_status(site)).has_uncovered_releases
