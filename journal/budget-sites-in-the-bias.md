@@ -52,6 +52,16 @@ Cells are predicted over observed risk with 1 logit, over all tasks and three se
 With 0.7 logits, on 12 natural sites of which every second has ε = 3 (`benchmarks.exposure.cost --mixed`, seeds 81 to 83), the mean AUROC was .711, .706 and .708 before, and .717, .706 and .713 after.
 The regression's R² went from .804 to .813. The risks' ratios were .87 to 1.01, and are .89 to 1.08. No head was marked. Without a budget, no sum and no step changes.
 
-**Cost.** Where the sites are alike, the mean has more noise, as the last two rows show. The plan and the update have one more field. The expected error that remains is [the head's mark](unmarked-noisy-mean.md).
+Beside exact sites, a regression or a task with several rows per subject has a wide limit on a subject's error, which multiplied the budgets' noise. Sites with a budget now clip to a narrower one, by the noise that their gain adds.
+The figures above predate that. Cells are for 2 exact sites of 900 and 4 of 700 at ε = 3 with three rows per subject, and for a log-normal label at 3 exact sites of 1,500 and one or three like ones of 700.
+
+| Limit | Standard error of an outcome's bias; a regression's | Mean ratio of the log-normal label |
+|---|---|---|
+| Before any gain | | 1.00 (ten seeds) |
+| The wide one at all sites | .19; .12 | .89 (four) |
+| The narrow one at all sites | .07; .04 | .93 (ten), lower on nine |
+| The narrow one only under a budget (chosen) | .07; .05 | 1.01 (six) |
+
+**Cost.** Where the sites are alike, the mean has more noise, as the last two rows of the table of ratios show. The plan and the update have one more field. The expected error that remains is [the head's mark](unmarked-noisy-mean.md).
 
 **Tests.** `tests/learning/test_budget_bias.py`, and `test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget` at round 10.

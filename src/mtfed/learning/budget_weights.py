@@ -39,6 +39,8 @@ class BudgetWeights:
     """The subjects of the sites without a budget."""
     noise_scale: float
     """That of the summed mean error at a gain of 0."""
+    limit_fraction: float = 1.0
+    """See `FinishingState.budget_limit_fraction`."""
 
     def sum_weights(self, gain: float) -> float:
         """Return the sum of all subjects' weights."""
@@ -46,8 +48,14 @@ class BudgetWeights:
         return max(self.exact_count + weight_sum + gain * (count - weight_sum), 1)
 
     def compute_noise_scale(self, gain: float) -> float:
-        covariance, variance = (_VARIANCE_UNIT * max(value, 0) for value in self.terms[3:].tolist())
+        unit = _VARIANCE_UNIT * self.limit_fraction * self.limit_fraction
+        covariance, variance = (unit * max(value, 0) for value in self.terms[3:].tolist())
         return math.sqrt(self.noise_scale * self.noise_scale + gain * (2 * covariance + gain * variance))
+
+    def compute_precision_ratio(self, gain: float) -> float:
+        """Return the noise of the mean error at a gain of 0 over that at `gain`, but at most 1."""
+        ratio = self.noise_scale / self.compute_noise_scale(gain)
+        return min(ratio * self.sum_weights(gain) / self.sum_weights(0.0), 1.0)
 
     def estimate_deviation(self, gain: float, *, step_size: float, is_continuous: bool) -> float:
         """Return the standard error of the bias, from the noise and from the sites' unequal weights.

@@ -6,6 +6,7 @@ Each round measures gradients and curvatures at the current coefficients, which 
 posterior mean. See journal/finishing-rounds.md.
 """
 
+import dataclasses
 import math
 from dataclasses import dataclass
 
@@ -337,7 +338,11 @@ def advance_finishing(
     if state.path_limit and state.round_count <= TRANSIENT_ROUND_COUNT:
         limit = abs(factor[1, 0]) + _PATH_LIMITS[task_type.is_continuous] * factor[1, 1]
         state = replace(state, path_limit=min(float(limit), _MAXIMUM_VALUE))
-    return _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
+    state = _set_limits(state, task_type, head, event_count, is_noisy=not subject_counts[0])
+    ratio = budgets.compute_precision_ratio(state.budget_gain) if budgets else 1.0
+    # The limit that suits the exact sums would multiply the budgets' noise.
+    narrow = _set_limits(state, task_type, head, event_count * ratio * ratio, is_noisy=not subject_counts[0])
+    return replace(state, budget_limit_fraction=narrow.mean_error_limit / state.mean_error_limit)
 
 
 def _weigh_budgets(
@@ -345,6 +350,7 @@ def _weigh_budgets(
 ) -> FinishingState:
     """Return `state` with the deviation after a round that has `round_gain`, and the next round's gain."""
     is_continuous, averaged_count = task_type.is_continuous, ROUND_COUNT + 1 - TRANSIENT_ROUND_COUNT
+    budgets = dataclasses.replace(budgets, limit_fraction=state.budget_limit_fraction)
     deviation = budgets.estimate_deviation(
         state.budget_gain, step_size=step_size * math.sqrt(round_gain), is_continuous=is_continuous
     )

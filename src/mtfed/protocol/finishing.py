@@ -65,6 +65,8 @@ class FinishingState(Struct, frozen=True, kw_only=True):
     """Of the noise that all rounds repeat, relative to that of a round's own."""
     budget_gain: Fraction = 0.0
     """See `mtfed.learning.budget_weights`."""
+    budget_limit_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    """The part of `mean_error_limit` to which a site with a privacy budget clips. Its noise falls alike."""
     bias_deviation: NonNegative = 0.0
     """The standard error that privacy budgets leave in the bias, in logits or label units."""
     subject_weight_sum: NonNegative = 0.0

@@ -109,7 +109,11 @@ def compute_finishing_sums(context: RoundContext) -> Iterator[SubjectSum]:
                 context, name, outputs, scored.targets, torch.from_numpy(weights)
             )
             parts[0][name] = dataclasses.replace(scored, targets=targets)
-        terms = [compute_finishing_terms(state, loss, part[name]) for part in parts]
+        limit = state.mean_error_limit * (state.budget_limit_fraction if context.has_budget else 1.0)
+        terms = [
+            compute_finishing_terms(replace(state, mean_error_limit=limit), loss, part[name])
+            for part in parts
+        ]
         if context.has_budget:
             terms = [share_bound(terms[0])]
         for field, item in SUMS.items():
