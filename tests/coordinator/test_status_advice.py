@@ -202,3 +202,9 @@ def test_the_alerts_of_tasks_with_a_colon_in_their_names_count_separately():
     alerts = Alerts()
     alerts.set_site_alerts(f"the training of icd:{code} is deferred: advice" for code in "ab")
     assert len(alerts.site_messages) == 2
+
+
+def test_a_head_that_has_missed_its_quorum_is_not_said_to_lack_subjects():
+    changes = {"is_stale": True, "is_below_minimum": True, "quorum": 4, "withheld_sites": tuple("abc")}
+    _, task = describe_federation(SITES, absent_sites="f", head_changes=changes)
+    assert "3 of the 4 updates" in task.advice and "too few subjects" not in task.advice

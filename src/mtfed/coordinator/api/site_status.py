@@ -86,12 +86,9 @@ def list_site_statuses(
         decline = max(declines, key=lambda process: process.declined_round, default=None)
         rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
         failure_reason = process.failure_reason if process else None
-        permitted_counts = select_label_counts(
-            settings, {} if site.has_departed else {site_id: site.label_counts}
-        )
-        unmasked_tasks = [
-            task for task in permitted_counts.get(site_id, ()) if task not in label_counts.get(site_id, {})
-        ]
+        omitted_tasks = () if site.has_departed else site.label_counts.keys() - label_counts.get(site_id, {})
+        omitted_counts = {task: site.label_counts[task] for task in omitted_tasks}
+        unmasked_tasks = select_label_counts(settings, {site_id: omitted_counts}).get(site_id, ())
         return SiteStatus(
             site_id=site_id,
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",

@@ -34,7 +34,14 @@ from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.learning.directive import get_state
 from mtfed.learning.fits import get_cycle_state
 from mtfed.learning.state import LearnerState, read_state
-from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus, SiteStatus
+from mtfed.protocol.admin_api import (
+    ClusterStatus,
+    CycleStatus,
+    ReplicaStatus,
+    RoundStatus,
+    SiteStatus,
+    TaskStatus,
+)
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
@@ -45,8 +52,9 @@ from mtfed.storage.records import LAST_COMMAND_KEY, ROUND_KEY, RoundRecord, Roun
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
 _CACHED_SITE_COUNT = 500
+_CACHED_TASK_COUNT = 16
 _CACHE_SECONDS = 0.25
-"""For each `_CACHED_SITE_COUNT` sites. It is about ten times what their status takes."""
+"""For `_CACHED_SITE_COUNT` sites of `_CACHED_TASK_COUNT` tasks: about ten times what their status takes."""
 _DISCARDED_MIGRATION_ALERT = (
     "the change of the model was discarded: its step or its base was lost. Repeat `mtfed admin apply`"
 )
@@ -75,6 +83,7 @@ class StatusReporter:
             replicas = await self.list_replicas()
             await view.synchronize_revision()
             lifetime_seconds = len(view.sites) // _CACHED_SITE_COUNT * _CACHE_SECONDS
+            lifetime_seconds *= max(len(view.settings.settings.tasks) // _CACHED_TASK_COUNT, 1)
             period = time.monotonic() // lifetime_seconds if lifetime_seconds else time.monotonic()
             revisions = (view.changed_revision, *view.get_conditions(ROUND_KEY, LAST_COMMAND_KEY).values())
             return _add_replicas(await self._read_cached_status(period, revisions), replicas)
@@ -95,23 +104,27 @@ class StatusReporter:
         members, is_masked = view.select_members()
         sites = self._describe_sites(record, manifest, plan)
         quorums = view.compute_next_quorums()
-        unchecked_sites = list_unchecked_sites(view.sites, settings)
-        tasks = {
-            task: describe_task(
-                task,
-                settings.settings,
-                manifest,
-                sites,
-                view.sites,
-                cycle=state.cycle,
-                fit=state.get_served_record(task).fit,
-                quorum=quorum,
-                changed_at=commit_times.get(task),
-                now=time.time(),
-                unchecked_sites=unchecked_sites.get(task, ()),
-            )
-            for task, quorum in quorums.heads.items()
-        }
+        records = dict(view.sites)
+
+        def describe_tasks() -> dict[str, TaskStatus]:
+            unchecked_sites = list_unchecked_sites(records, settings)
+            return {
+                task: describe_task(
+                    task,
+                    settings.settings,
+                    manifest,
+                    sites,
+                    records,
+                    cycle=state.cycle,
+                    fit=state.get_served_record(task).fit,
+                    quorum=quorum,
+                    changed_at=commit_times.get(task),
+                    now=time.time(),
+                    unchecked_sites=unchecked_sites.get(task, ()),
+                )
+                for task, quorum in quorums.heads.items()
+            }
+
         current_round = seconds_to_next_round = None
         if record.state is RoundState.FINISHED:
             seconds_to_next_round = view.get_seconds_to_next_round()
@@ -129,7 +142,7 @@ class StatusReporter:
                     is_masked=is_masked,
                 )
             stall = stall or describe_refusals(refused_round_count, refusal_reason)
-        return ClusterStatus(
+        status = ClusterStatus(
             name=self._history.definition.name,
             epoch=view.federation.epoch,
             definition_hash=view.federation.definition_hash,
@@ -140,7 +153,7 @@ class StatusReporter:
             current_round=current_round,
             sites=sites,
             site_count=len(sites),
-            tasks=tasks,
+            tasks={},
             replicas=(),
             seconds_to_next_round=seconds_to_next_round,
             refused_round_count=refused_round_count,
@@ -157,11 +170,13 @@ class StatusReporter:
                 *([_DISCARDED_MIGRATION_ALERT] if settings.has_discarded_migration else []),
                 *list_site_alerts(sites, self._monitor.table, context.now),
                 *list_encoder_alerts(manifest),
-                *list_deferral_alerts(tasks),
                 *list_migration_alerts(state, manifest, settings.settings),
                 *self._alerts.task_messages.values(),
             ),
         )
+        # Its time grows with the sites times the tasks, and the leader's heartbeats need the event loop.
+        tasks = await asyncio.to_thread(describe_tasks)
+        return replace(status, tasks=tasks, alerts=(*status.alerts, *list_deferral_alerts(tasks)))
 
     async def list_site_statuses(self) -> tuple[SiteStatus, ...]:
         record = self._view.round

@@ -1,6 +1,6 @@
 """Which sites a task's head lacks and why, and what an operator can do about it. Pure functions."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
 from mtfed.coordinator.api.site_status import list_recoveries
@@ -62,15 +62,17 @@ def describe_task(
     absent_count = sum(not site.is_available and site.outcome != "unknown" for site in members)
     lacks_quorum = len(members) - absent_count < quorum
     missing_sites: list[MissingSite] = []
+    withheld_ids = set(head.withheld_sites)
     if head.is_stale or lacks_quorum:
+        delivered_ids = withheld_ids if head.is_stale and not manifest.is_migration else None
         missing_sites = [
             *filter(None, (_find_former_member(task, site, records[site.site_id], now) for site in sites)),
-            *filter(None, (_find_missing_member(site, head, manifest, now) for site in members)),
+            *filter(None, (_find_missing_member(site, delivered_ids, manifest, now) for site in members)),
         ]
         missing_sites.sort(key=lambda site: site.since or 0.0, reverse=True)
     missing_ids = {site.site_id for site in missing_sites}
     # The verdict on the class minimum covers only the sites that the latest version has.
-    omitted_ids = [site.site_id for site in members if site.site_id not in head.withheld_sites]
+    omitted_ids = [site.site_id for site in members if site.site_id not in withheld_ids]
     advice = None
     if unchecked_sites and len(members) < quorum:
         advice = (
@@ -91,6 +93,8 @@ def describe_task(
         )
     elif absent_count and (lacks_quorum or head.is_below_minimum):
         shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"
+        if not lacks_quorum and 0 < len(withheld_ids) < head.quorum:  # The verdict is an earlier round's.
+            shortage = f"the last round had {len(withheld_ids)} of the {head.quorum} updates of its quorum"
         recoveries = list_recoveries([site for site in sites if site.site_id in missing_ids])
         count = len(members) - absent_count
         advice = f"Only {count} of its {len(members)} sites take part, and {shortage}."
@@ -197,12 +201,13 @@ def _find_former_member(task: str, site: SiteStatus, record: SiteRecord, now: fl
 
 
 def _find_missing_member(
-    site: SiteStatus, head: HeadRecord, manifest: Manifest, now: float
+    site: SiteStatus, delivered_ids: Container[str] | None, manifest: Manifest, now: float
 ) -> MissingSite | None:
+    """`delivered_ids` is None unless a round has left the head stale."""
     if not site.is_contributing:
         since = _get_absence_time(site, now)
         return MissingSite(site_id=site.site_id, reason=_describe_outcome(site), since=since)
-    if head.is_stale and not manifest.is_migration and site.site_id not in head.withheld_sites:
+    if delivered_ids is not None and site.site_id not in delivered_ids:
         return MissingSite(site_id=site.site_id, reason=f"no update in version {manifest.version}")
     return None
 

@@ -45,8 +45,16 @@ def release_stated_tasks(site: SiteRecord, record: SettingsRecord) -> SiteRecord
 def list_unchecked_sites(sites: Mapping[str, SiteRecord], record: SettingsRecord) -> dict[str, list[str]]:
     """Return, by task, the sites that count toward its quorum only because they may have labels."""
     site_ids: dict[str, list[str]] = {}
-    for site_id, tasks in select_counted_tasks(sites, record).items():
-        for task in tasks.keys() & sites[site_id].get_quorum_tasks(record).unchecked:
+    unchecked_tasks, _ = select_members(
+        record.settings,
+        {
+            site_id: dict.fromkeys(site.get_quorum_tasks(record).unchecked, 1)
+            for site_id, site in sites.items()
+        },
+        {site_id: site.masked_only_tasks for site_id, site in sites.items()},
+    )
+    for site_id, tasks in unchecked_tasks.items():
+        for task in tasks:
             site_ids.setdefault(task, []).append(site_id)
     return site_ids
 
