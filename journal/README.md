@@ -522,6 +522,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Stating the offset turned dates at 00:00 UTC into times](stated-offset-made-dates-times.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
 - [An outcome that never has a time leaked as a static code](static-outcomes.md)
+- [The status made the leader change](status-deposed-the-leader.md)
 - [The templates gave wrong labels to stays with several parts](stays-of-the-templates.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
 - [Sites trained a stored encoder that mixes rows](stored-encoder-that-mixes-rows.md)
