@@ -209,9 +209,33 @@ def test_an_export_of_changes_corrects_both_the_date_and_the_code_of_a_row(appen
     assert len(list_events(directory)) == 1
 
 
-@mark_open_bug("a start with a time of day identifies a visit")
 def test_a_second_stay_with_the_same_default_start_time_removes_no_discharge(append_export, directory):
     append_export({"visit_occurrence": "8,1,9201,2024-05-01 12:00,2024-05-09 12:00,4216643\n"})
     with contextlib.suppress(DataError):
         append_export({"visit_occurrence": "7,1,9201,2024-05-01 12:00,2024-05-01 12:00,0\n"})
     assert list_events(directory, "HOSPITAL_DISCHARGE//DIED")
+
+
+@pytest.mark.parametrize("table_answer", [None, "add", "replace"])
+@pytest.mark.parametrize("stored_end", ["2024-05-09 16:40", ""])
+@pytest.mark.parametrize(("answer", "admission_count"), [("add", 2), ("replace", 1)])
+def test_the_answer_decides_on_another_stay_with_a_stored_start_time(
+    append_export, directory, table_answer, stored_end, answer, admission_count
+):
+    others = "".join(f"{subject}0,{subject},9201,2024-04-01 08:10,2024-04-03 09:20,0\n" for subject in (2, 3))
+    stored = f"{others}8,1,9201,2024-05-01 09:25,{stored_end},0\n"
+    append_export({"visit_occurrence": stored}, changed_results=table_answer)
+    export = {"visit_occurrence": "7,1,9201,2024-05-01 09:25,2024-05-02 11:15,0\n"}
+    with pytest.raises(DataError, match="--changed-visits add"):
+        append_export(export)
+    append_export(export, changed_visits=answer)
+    assert list_days(directory, "HOSPITAL_ADMISSION").count(1) == 2 + admission_count
+    expected_days = [2, 3, 3] + [9] * (answer == "add" and bool(stored_end))
+    assert sorted(list_days(directory, "HOSPITAL_DISCHARGE")) == expected_days
+
+
+@pytest.mark.parametrize("end", ["2024-05-01 09:55", "2024-05-09 16:40"])
+def test_a_visit_with_both_stored_times_and_a_new_identifier_needs_no_answer(append_export, directory, end):
+    for number in (7, 8):
+        append_export({"visit_occurrence": f"{number},1,9201,2024-05-01 09:25,{end},0\n"})
+    assert len(list_events(directory)) == 2

@@ -133,10 +133,12 @@ def _mark_rows(old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
             new.join(lost_ids, RECORD_ID, "semi"),
         ]
     )
-    # Two visits may share their start date, or be on one date. Only a renumbered one shares more.
-    starts = new.filter(_IS_START).group_by(_CONTENT_KEY).agg(start_date=pl.min("date"))
+    # Two visits may share their start, or be on one date. Only a renumbered one shares more.
+    starts = new.filter(_IS_START).group_by(_CONTENT_KEY)
+    starts = starts.agg(start_time=pl.min("time"), start_date=pl.min("date"))
     distinctive = moved.join(starts, _CONTENT_KEY, "left").remove(
-        ~pl.col("has_time_of_day"), pl.col("date") == pl.col("start_date")
+        (pl.col("time") == pl.col("start_time"))
+        | (~pl.col("has_time_of_day") & (pl.col("date") == pl.col("start_date")))
     )
     pairs = _pair_changed_rows(old, new).join(new.join(old, _CONTENT_KEY, "semi"), _ROW_KEY, "anti")
     similar = pairs.filter("is_similar")
@@ -144,7 +146,7 @@ def _mark_rows(old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
         "is_confirmed": confirmed,
         "has_other_id": other_ids,
         "is_reused": reused,
-        "is_contradicted": pl.concat([reused, distinctive.drop("start_date")]),
+        "is_contradicted": pl.concat([reused, distinctive.drop("start_time", "start_date")]),
         "is_changed": pairs,
         "is_similar": similar,
         "is_dissimilar": pairs.remove("has_equal_result").join(similar, _ROW_KEY, "anti"),

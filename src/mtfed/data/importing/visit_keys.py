@@ -58,6 +58,7 @@ def _list_visits(events: pl.DataFrame) -> pl.DataFrame:
         is_overnight=pl.col("local_time").dt.date().n_unique() > 1,
         is_renumbered=pl.col(HAS_STABLE_ID).eq(False).any(),
         is_complete=pl.any(IS_TABLE_COMPLETE),
+        has_reused_id=(_ID != EXPORTED_ID).any(),
     )
     visits = visits.with_columns(pl.col("is_renumbered").any().over(_KEY), visit_count=pl.len().over(_KEY))
     return visits.sort("end_time", "number")
@@ -70,7 +71,9 @@ def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) 
     """
     counts = old.group_by(_KEY).agg(stored_count=pl.len())
     new = new.join(counts, _KEY, maintain_order="left")
-    stored_columns = pl.col("number", "exported_id", "end_time").name.prefix("stored_")
+    stored_columns = pl.col(
+        "number", "exported_id", "end_time", "is_renumbered", "has_reused_id"
+    ).name.prefix("stored_")
     old = old.select(*_KEY, "exported_id", "end_time", stored_columns)
     is_partial, is_any = pl.col("visit_count") < pl.col("stored_count"), pl.lit(True)
     levels: tuple[tuple[list[str], pl.Expr], ...] = (
@@ -97,20 +100,20 @@ def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) 
 
 
 def _remove_other_visits(pairs: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:
-    """Keep those `pairs` of two identifiers that are one visit. A shared date alone proves nothing."""
+    """Keep those `pairs` of two identifiers that are one visit. A shared start alone proves nothing."""
     is_open = pl.col("stored_end_time").is_null()
     has_equal_end = pl.col("end_time").eq_missing(pl.col("stored_end_time"))
     is_renumbered = pl.col("is_renumbered") | pl.col("stored_exported_id").is_null()
-    is_proven = (
-        pl.col("has_time_of_day")
-        | (has_equal_end & pl.col("is_overnight"))
-        | (is_renumbered & (is_open | has_equal_end | pl.col("is_complete")))
+    # With a time of day, an earlier export's evidence of renumbering suffices.
+    is_renumbered |= pl.col("has_time_of_day") & (pl.col("stored_is_renumbered") | "stored_has_reused_id")
+    is_proven = (has_equal_end & pl.col("is_overnight")) | (
+        is_renumbered & (is_open | has_equal_end | pl.col("is_complete"))
     )
     batch, undecided = history.batch, pairs.remove(is_proven)
     if batch.changed_visits == "replace":
         return pairs
     if batch.changed_results == "add":  # It removes no event, unlike `replace`.
-        undecided = undecided.filter(is_open | is_renumbered)
+        undecided = undecided.filter(is_open | is_renumbered | pl.col("has_time_of_day"))
     if undecided.height and batch.changed_visits is None:
         raise DataError(
             f"{history.locate_row(undecided.sort('source_index', 'source_line'))} has a visit, and one of "
