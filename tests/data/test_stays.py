@@ -181,3 +181,14 @@ def test_complete_stays_with_only_dates_are_joined_like_their_intervals(may_repe
             (stay.start // day_length, stay.end // day_length) for stay in stays if not stay.is_ambiguous
         ]
         assert labelled == [(start, end) for start, end in expected if start < end], periods
+
+
+@pytest.mark.parametrize(
+    ("later_periods", "death_hour", "expected"),
+    [([], 96, True), ([], 97, False), ([(82, 92)], 92, False), ([(82,)], 92, False), ([(96, 96)], 96, False)],
+)
+def test_a_death_after_a_readmission_is_not_that_of_the_previous_stay(
+    tmp_path, later_periods, death_hour, expected
+):
+    events = [*list_boundaries((0, 72), *later_periods), (death_hour, DEATH)]
+    assert derive_rows(tmp_path, read_template("mortality"), events) == [(0, 24, expected)]

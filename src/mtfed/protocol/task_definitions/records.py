@@ -156,8 +156,12 @@ class Stays(_Part, frozen=True, kw_only=True):
     start: Key
     end: Key
     death: Key
+    death_within: _Text | None = None
+    """A death within this duration after a discharge, and before any admission, gets the discharge's time."""
 
     def __post_init__(self) -> None:
+        if self.death_within:
+            parse_duration(self.death_within)
         if len(set(self.list_predicates())) < 3:
             raise ValueError("`start`, `end` and `death` of `stays` need three different predicates")
 

@@ -42,14 +42,17 @@ class Stay:
 
 
 def resolve_stays(
-    slots: Sequence[Slot], *, has_undated_death: bool, may_repeat_rows: bool
+    slots: Sequence[Slot], *, has_undated_death: bool, may_repeat_rows: bool, death_tolerance: int = 0
 ) -> tuple[list[Stay], int | None]:
-    """Return the stays in the sorted `slots` of one subject, and the time of its death."""
+    """Return the stays in the sorted `slots` of one subject, and the time of its death.
+
+    A death within `death_tolerance` after the last stay belongs to that stay.
+    """
     if may_repeat_rows:
         slots = list(map(_remove_repetitions, slots))
     stays = _join_stays(_pair_boundaries(slots, may_repeat_rows=may_repeat_rows))
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
-        death = _apply_death(stays, death)
+        death = _apply_death(stays, death, death_tolerance)
     for stay in stays:  # A window that starts after such a stay's admission would find another's discharge.
         stay.is_ambiguous |= stay.has_start and stay.has_end and stay.start == stay.end
     if has_undated_death and stays and stays[-1].end != death:
@@ -134,14 +137,14 @@ def _join_stays(parts: Sequence[Stay]) -> list[Stay]:
     return stays
 
 
-def _apply_death(stays: Sequence[Stay], death: int) -> int:
+def _apply_death(stays: Sequence[Stay], death: int, tolerance: int) -> int:
     """End the fatal stay at the death, and return the time that both then have."""
     for stay in stays:
         stay.is_ambiguous |= stay.start > death
     if not (last := next((stay for stay in reversed(stays) if stay.start <= death), None)):
         return death
     is_dated = death % _SECOND == _SECOND - 1  # The time of a date is its last microsecond.
-    if last.has_end and death <= last.end + is_dated * (_DAY - 1):
+    if last.has_end and death <= last.end + max(tolerance, is_dated * (_DAY - 1)):
         last.end = min(last.end, death)
         return last.end
     if not last.has_end:

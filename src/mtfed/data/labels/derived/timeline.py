@@ -113,6 +113,7 @@ class Timeline:
         identified_ids = self._events.filter("has_encounter_ids")["subject_id"].unique()
         may_repeat_rows = ~np.isin(self.subject_ids, identified_ids.to_numpy())
         rows = np.vstack([self.subjects[indexes], indexes, self.times[indexes], counts[:, indexes]])
+        death_tolerance = count_microseconds(parse_duration(names.death_within)) if names.death_within else 0
         starts, ends, fatal_counts = np.zeros_like(counts)
         for subject, group in itertools.groupby(rows.T.tolist(), lambda row: row[0]):
             slots = {index: Slot(*cells) for _, index, *cells in group}
@@ -121,6 +122,7 @@ class Timeline:
                 list(slots.values()),
                 has_undated_death=has_undated_death[subject],
                 may_repeat_rows=may_repeat_rows[subject],
+                death_tolerance=death_tolerance,
             )
             for stay in stays:
                 start, end = slot_indexes[stay.start], slot_indexes[stay.end]
