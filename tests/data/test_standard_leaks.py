@@ -1,7 +1,9 @@
 """A billed record or a late result is no feature before it is known."""
 
+import polars as pl
 import pytest
 
+from tests.data.samples import read_events
 from tests.data.standard_records import (
     ADMISSION,
     COLLECTION,
@@ -87,13 +89,28 @@ def test_a_member_of_a_panel_is_known_when_the_report_is_issued(target, is_in_re
     assert target.list_known_times("LOINC//634-6") == [DISCHARGE]
 
 
-@mark_open_bug("a wide table without a later time has no evidence that a column is an outcome")
 @pytest.mark.parametrize("name", ["died", "In-hospital_death", "mortality_30d", "Readmitted", "ICU LOS"])
 def test_an_outcome_column_of_a_wide_table_is_not_known_at_the_admission(target, name):
     rows = "".join(f"{index},{ADMISSION},{70 + index},{index % 2}\n" for index in range(40))
     with accept_refusal(name):
         target.import_text(f"subject_id,time,heart_rate,{name}\n" + rows, "--wide")
         assert ADMISSION not in target.list_known_times(name)
+
+
+@pytest.mark.parametrize("time", [ADMISSION, ADMISSION.date(), ""])
+def test_an_outcome_column_is_a_feature_only_once_it_is_stated_to_be_known_at_the_start(target, time):
+    rows = "".join(f"{index},{time},{70 + index},{index % 2},{index % 3}\n" for index in range(40))
+    text = "subject_id,time,heart_rate,readmitted,prior_readmissions\n" + rows
+
+    def list_known_codes():
+        events = read_events(target.directory).remove(pl.col("time") > DISCHARGE)
+        return dict(events["code"].value_counts().rows())
+
+    expected = {"heart_rate": 40, "prior_readmissions": 40}
+    assert "--rename 'readmitted=at_start'" in target.import_text(text, "--wide")
+    assert list_known_codes() == expected
+    target.import_text(text, "--wide", "--append", "--rename", "readmitted=at_start")
+    assert list_known_codes() == expected | {"readmitted": 40}
 
 
 @pytest.mark.parametrize("name", ["turnaround_minutes", "TAT", "result_delay_hours"])

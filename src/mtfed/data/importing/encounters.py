@@ -3,7 +3,7 @@
 A stored record keeps its rule and its exported time, so its time follows each change of its encounter.
 """
 
-from datetime import datetime, timedelta
+from datetime import timedelta
 
 import polars as pl
 
@@ -11,11 +11,17 @@ from mtfed.data.importing.history import ImportHistory
 from mtfed.data.rules.calendar import is_midnight
 from mtfed.data.sources.standard.codes import ENCOUNTER_CODES, FATAL_DISCHARGE, HOSPITAL, INTENSIVE_CARE, WARD
 from mtfed.data.sources.standard.table import AFTER_START, AT_END
-from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, INSTANT, LINKED_IDS, NO_TIME, RECORD_ID
+from mtfed.data.store.facts import (
+    ENCOUNTER_ID,
+    ENCOUNTER_RULE,
+    INSTANT,
+    LINKED_IDS,
+    NO_TIME,
+    OPEN_TIME,
+    RECORD_ID,
+)
 from mtfed.data.store.versions import KNOWN_END_TIME
 
-OPEN_TIME = datetime(9999, 1, 1)
-"""The time of a row whose encounter has not ended."""
 START_CODES, _END_CODES = (list(codes) for codes in zip(*ENCOUNTER_CODES.values(), strict=True))
 
 _TIME_COLUMNS = ("time", "local_time", "time_kind", "utc_offset_seconds")

@@ -15,7 +15,7 @@ from mtfed.data.importing.second_results import select_second_results
 from mtfed.data.importing.versions import insert_late_versions, keep_replaced_versions
 from mtfed.data.rules.calendar import is_epoch, is_maximum_date
 from mtfed.data.store.batches import MIGRATED_BATCH_NUMBER
-from mtfed.data.store.facts import IS_TABLE_COMPLETE, subtract_offset
+from mtfed.data.store.facts import IS_TABLE_COMPLETE, OPEN_TIME, subtract_offset
 from mtfed.data.store.statuses import RETRACTED_STATUS, select_first_status
 from mtfed.data.store.versions import KNOWN_END_TIME
 from mtfed.data.vocabulary import normalize_spelling
@@ -259,6 +259,8 @@ def _pair_equal_results(old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFram
     # A unit or a number that only the new row has parsed from the same text is no new fact.
     has_same_text = (pl.col("text_value") == pl.col("text_value_new")).fill_null(False)
     is_implied[_DETAILS.index("unit_key")] |= has_same_text & pl.col("unit_key").is_null()
+    is_released = pl.col("known_time").eq_missing(OPEN_TIME) & pl.col("known_time_new").is_null()
+    is_implied[_DETAILS.index("known_time")] &= ~is_released
     has_same_spelling = (pl.col("number_text") == pl.col("number_text_new")).fill_null(True) | pl.col(
         "is_dated"
     )

@@ -14,7 +14,7 @@ from mtfed.data.rules.normalization import STORED_SCHEMA, remove_excluded_rows
 from mtfed.data.rules.records import DataRules, Proposal
 from mtfed.data.rules.word_survey import WordSurvey
 from mtfed.data.rules.zones import HospitalZones, has_offsets, list_matching_zones
-from mtfed.data.store.facts import EXACT, OFFSET, add_missing_columns, is_birth
+from mtfed.data.store.facts import EXACT, OFFSET, OPEN_TIME, add_missing_columns, is_birth
 from mtfed.data.totals import Totals
 from mtfed.data.vocabulary import get_family_prefix, normalize_spelling
 
@@ -55,7 +55,8 @@ class Survey:
 
     def observe_events(self, events: pl.DataFrame) -> None:
         events = remove_excluded_rows(add_missing_columns(events, STORED_SCHEMA), self._rules)
-        events = events.with_columns(pl.col("code").cast(pl.Categorical), pl.coalesce(_TIME, "known_time"))
+        known_time = pl.when(pl.col("known_time") != OPEN_TIME).then("known_time")
+        events = events.with_columns(pl.col("code").cast(pl.Categorical), pl.coalesce(_TIME, known_time))
         self.words.observe_events(events)
         codes = events["code"].unique()
         names = pl.Series(map(self._get_mapped_code, codes.to_list()), dtype=pl.String)

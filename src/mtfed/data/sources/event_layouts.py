@@ -21,6 +21,12 @@ _UNSET_PATTERN = (
     r"|^(?:1970|2099|2[1-8]\d\d)-(?:01-01|12-31)|^\d\d[./]\d\d[./](?:9999|2999|2099|1900)"
 )
 """Zero, and the placeholder dates of a column such as `deleted_at`."""
+_OUTCOME_NAME = re.compile(
+    r"^(?:is|has|was|patient|pt|in)?(?:hosp(?:ital)?|icu)?(?:died|dead(?!space)|deceased|alive|surviv)"
+    r"|(?<!meds)death|mortality|outcome|readmi|死亡|转归"
+)
+_PREDICTOR_NAME = re.compile(r"prior|prev|past|history|hx|family|risk|score|predict|既往|评分")
+"""Such as `prior_readmissions` and `mortality_score`."""
 _BOUNDS = r"^(?:[<>]=?|[≤≥])$"
 
 
@@ -52,6 +58,8 @@ class EventLayout:
         self.known_times = self.pair_time_columns(table.find_columns(roles.KNOWN_TIME))
         self.end_times = self.pair_time_columns(table.find_columns(roles.END_TIME))
         """By the name of a column, its cells."""
+        self.has_end = bool(self.end_times) or roles.KNOWN_TIME in table.rules.stated.values()
+        """Whether the table states when the outcomes of a row are known."""
 
     @property
     def value_indexes(self) -> list[int]:
@@ -97,6 +105,16 @@ class EventLayout:
             modifier=pl.when(modifier != "").then(modifier),
             is_at_start=False,
         )
+
+    def list_undated_outcomes(self) -> dict[str, str]:
+        """Return the code of each column that is named as an outcome, and has no time of its own."""
+        indexes = [index for index in self.code_indexes if index not in self.start_indexes]
+        return {
+            self._table.header[index]: self.get_code(index)
+            for index in ([] if self.has_end else indexes)
+            if _OUTCOME_NAME.search(key := normalize_column_name(self.get_code(index)))
+            and not _PREDICTOR_NAME.search(key)
+        }
 
     def get_code(self, index: int) -> str:
         return (self._table.header if index in self.start_indexes else self._table.column_names)[index]

@@ -10,11 +10,11 @@ from mtfed.data.sources.event_layouts import EventLayout
 from mtfed.data.sources.files import SourceContext, SourceFile
 from mtfed.data.sources.questions import ColumnQuestions, format_answer
 from mtfed.data.sources.result_cells import parse_results
-from mtfed.data.sources.roles import lacks_end_column
+from mtfed.data.sources.roles import AT_START, lacks_end_column
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, StandardTable
 from mtfed.data.sources.tables import SourceTable
 from mtfed.data.sources.time_columns import select_local_time
-from mtfed.data.store.facts import ENCOUNTER_RULE, NO_TIME, PERIOD_LENGTHS, is_birth
+from mtfed.data.store.facts import ENCOUNTER_RULE, INSTANT, NO_TIME, OPEN_TIME, PERIOD_LENGTHS, is_birth
 from mtfed.data.store.statuses import (
     RETRACTED_STATUS,
     STATUS_SEPARATOR,
@@ -78,7 +78,7 @@ class EventParser:
         frame = parse_results(frame, file.values, summary)
         self._questions.observe_results(frame)
         file.truncation.observe_rows(frame)
-        frame = self._apply_end_times(frame)
+        frame = self._withhold_outcomes(self._apply_end_times(frame))
         self._record_remarks(frame)
         return frame
 
@@ -144,6 +144,20 @@ class EventParser:
         names = [f"{prefix}_{index}" for prefix in self._end_prefixes for index in (0, 1)]
         frame = frame.with_columns(pl.when(waits).then(pl.col(names)))
         return frame.with_columns(has_end_time=pl.any_horizontal(pl.col(names).is_not_null()))
+
+    def _withhold_outcomes(self, frame: pl.DataFrame) -> pl.DataFrame:
+        """An outcome without a time is never known. It stays an event for the labels."""
+        if not (outcomes := self._layout.list_undated_outcomes()):
+            return frame
+        for column, code in outcomes.items():
+            remark = f"named as an outcome, so no feature without {format_answer(column, AT_START)}"
+            record_remark(self._summary, remark, frame.filter(name=code), "value")
+        is_outcome, prefix = pl.col("name").is_in(list(outcomes.values())), f"known{len(self._time_columns)}"
+        return frame.with_columns(
+            *(pl.when(is_outcome).then(OPEN_TIME).alias(f"{prefix}_{index}") for index in (0, 1)),
+            pl.when(is_outcome).then(pl.lit(INSTANT)).otherwise(pl.lit(NO_TIME)).alias(f"{prefix}_kind"),
+            pl.lit(None, pl.Int32).alias(f"{prefix}_offset"),
+        )
 
     def _record_remarks(self, frame: pl.DataFrame) -> None:
         time, kind, is_birth_row = select_local_time("time", 0), pl.col("time_kind"), is_birth(pl.col("name"))

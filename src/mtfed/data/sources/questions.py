@@ -39,7 +39,8 @@ _TIME_NAME = re.compile("date|time|dt|日期|时间")
 _SERIAL_NAME = re.compile(r"(?:id|seq|seqnum|sequence|code|line)$")
 _OFFSET_NAME = re.compile(r"offset|time|hours?$|minutes?$|days?$")
 _DISCHARGE_NAME = re.compile(
-    r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|^los(?:days|hours)?$|lengthofstay|出院|离院"
+    r"^(?:hosp(?:ital)?|unit|icu)?(?:disch|disposition|expire)|lengthofstay|出院|离院|住院天数"
+    r"|^(?:hosp(?:ital)?|icu|total)?los(?:days|hours)?$"
 )
 _DELAY_NAME = re.compile(
     r"turnaround|timetoresult|timetoreport|(?:result|report|lab)(?:ing)?(?:delay|lag|latency)|周转时间"
@@ -204,10 +205,9 @@ class ColumnQuestions:
         key = self._get_key(index)
         if key.endswith(("status", "状态")):
             self._check_status(frame, index)
-        has_end = self._layout.end_times or roles.KNOWN_TIME in self._table.rules.stated.values()
         if (
             (self._lacks_end_column or _DISCHARGE_NAME.search(key))
-            and not has_end
+            and not self._layout.has_end
             and key not in self._label_keys
         ):
             condition = (

@@ -5,7 +5,7 @@ not define are null, and a file may lack a column that has no value.
 """
 
 from collections.abc import Iterator
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Protocol
 
 import polars as pl
@@ -19,6 +19,8 @@ INSTANT, DATE, MONTH, YEAR, OFFSET, NO_TIME = "instant", "date", "month", "year"
 EXACT = "exact"
 """An `INSTANT` that is literal even at 00:00 or on a placeholder date."""
 PERIOD_LENGTHS = {DATE: "1d", MONTH: "1mo", YEAR: "1y"}
+OPEN_TIME = datetime(9999, 1, 1)
+"""The time of a row whose encounter has not ended, and the `known_time` of an outcome without an end."""
 
 EVENT_FACTS = pl.Schema(
     {
