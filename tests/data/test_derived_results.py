@@ -1,6 +1,7 @@
 """A definition must see the results that the features have, and must keep a site's own label files."""
 
 import polars as pl
+import pytest
 
 from tests.data.samples import NOW, create_labels, write_parquet
 from tests.support.commands import invoke_successfully
@@ -69,3 +70,22 @@ def test_a_regular_expression_counts_a_text_result_once(tmp_path):
         tmp_path, ["CULTURE,no growth,"], '{code: {regex: "^CULTURE"}}', '{outcome: "(2, None)"}'
     )
     assert not labels
+
+
+@pytest.mark.parametrize(
+    ("specimen", "expected"),
+    [
+        *((name, True) for name in ("Venous blood specimen", "Blood - Central Line", "Plasma (EDTA)")),
+        *((name, False) for name in ("Cord blood", "Blood product", "Bloody fluid", "Peripheral nerve")),
+    ],
+)
+def test_a_predicate_matches_only_the_specimens_of_the_patients_blood(tmp_path, specimen, expected):
+    labels = derive_labels(
+        tmp_path, [f"LACTATE,6,{specimen}", "LACTATE,,Blood"], "{code: LACTATE, value_min: 4}"
+    )
+    assert sum(labels) == 10 * expected
+
+
+def test_a_filler_is_no_value_of_a_predicate(tmp_path):
+    results = ["LACTATE,9999999,", "LACTATE,6,", "LACTATE,1,", "LACTATE,1,"]
+    assert sum(derive_labels(tmp_path, results, "{code: LACTATE, value_min: 4}")) == 5

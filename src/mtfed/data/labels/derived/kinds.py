@@ -10,7 +10,9 @@ from mtfed.data.rules.result_words import UNAMBIGUOUS_WORDS, select_word_class, 
 _KEY = ("code", "modifier", "suffix")
 _BLOOD_SPECIMEN = re.compile(
     r"(?i)(?:arterial|venous|capillary|mixed|central|peripheral|whole|blood|serum|plasma|[动静]脉血|\W)+"
+    r"(?:(?<=blood|serum|lasma)\W(?!.*(?:product|bag|unit|donor|cord|urine|stool|fluid)).*)?"
 )
+"""After the name, a text such as `specimen` or `Central Line` only describes the collection."""
 
 
 class Kind(NamedTuple):

@@ -21,6 +21,7 @@ from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.normalization import ReadRules, annotate_events, remove_excluded_rows
 from mtfed.data.rules.records import DataRules, StatedRules
 from mtfed.data.rules.selection import add_site_rules, read_directory_rules
+from mtfed.data.scaling import FILLER_NUMBERS
 from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH
 from mtfed.data.store.facts import ENCOUNTER_ID, MONTH, YEAR
 from mtfed.data.store.shards import ShardSet
@@ -103,6 +104,14 @@ def _mark_undated_deaths(events: pl.DataFrame) -> pl.DataFrame:
     return pl.concat([events, deaths.with_columns(code=pl.lit(UNDATED_DEATH))]) if deaths.height else events
 
 
+def _remove_fillers(events: pl.DataFrame) -> pl.DataFrame:
+    """Without a schema, only a filler is known to be no value. Beside a text such as `<3`, it is a bound."""
+    is_filler = pl.col("numeric_value").is_in(pl.Series(FILLER_NUMBERS, dtype=pl.Float32).implode())
+    if "text_value" in events:
+        is_filler &= ~pl.col("text_value").str.contains("[<>≤≥]").fill_null(False)
+    return events.with_columns(pl.when(~is_filler).then("numeric_value"))
+
+
 class PartReader:
     def __init__(self, update: Update, site_rules: StatedRules | None, policy: ReadPolicy) -> None:
         self._reader = MedsReader(update.directory, policy, _read_rules(update.directory, site_rules))
@@ -162,7 +171,7 @@ class PartReader:
         )
         frames = group_subjects(files, batches, self._temporary_directory)
         for is_held_out, events in (item for frame in frames for item in self._split_events(frame)):
-            events = annotate_events(_mark_undated_deaths(events), self._rules).filter(
+            events = annotate_events(_mark_undated_deaths(_remove_fillers(events)), self._rules).filter(
                 pl.col("defect").is_null()
             )
             keys = self._rules.codes.table.select("modifier", "suffix")[events["key_index"]]
