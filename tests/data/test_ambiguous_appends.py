@@ -239,3 +239,15 @@ def test_a_visit_with_both_stored_times_and_a_new_identifier_needs_no_answer(app
     for number in (7, 8):
         append_export({"visit_occurrence": f"{number},1,9201,2024-05-01 09:25,{end},0\n"})
     assert len(list_events(directory)) == 2
+
+
+@pytest.mark.parametrize(("answer", "expected"), [("add", [4, 5, 7]), ("replace", [4, 5])])
+def test_a_repeated_result_removes_no_other_of_its_time_without_an_answer(
+    append_export, directory, answer, expected
+):
+    append_export("1,2024-01-01 08:10,K,4\n1,2024-01-01 08:10,K,7\n")
+    export = "1,2024-01-01 08:10,K,4\n1,2024-01-02 08:10,K,5\n"
+    with pytest.raises(DataError, match="but not another one that is stored"):
+        append_export(export)
+    append_export(export, changed_results=answer)
+    assert sorted(value for *_, value in list_events(directory)) == expected

@@ -31,11 +31,22 @@ def select_second_results(
     )
     # An export that has all results of a date also has all of each time.
     answer = batch.changed_results or ("replace" if batch.dated_results == "replace" else None)
-    if answer == "replace" or not changes.height:
+    if answer == "replace":
         return links.select(key).clear()
+    unrepeated = _select_unrepeated_results(old, new, links, history)
+    if unrepeated.height and not answer:
+        row = unrepeated.sort("source_index", "source_line").head(1)
+        raise DataError(
+            f"{history.locate_row(row)} repeats a result of {row['code'][0]!r}, but not another one that is "
+            "stored for that subject and time. Pass --changed-results replace if an export has all results "
+            "of each time, or --changed-results add if it may have only some. The answer is stored"
+        )
+    if not changes.height:
+        return unrepeated.select(key)
     results = old.filter(_IS_OTHER_RESULT)
     if not history.has_recorded_answer():
         results = _remove_overlapped_results(results, old, links)
+        results = results.join(old.filter("is_overlap"), "group", "anti")  # It repeats one of that time.
     stored, added = (
         table.group_by("group", "has_number").agg(
             pl.min("code", "source_line", "value"),
@@ -58,10 +69,30 @@ def select_second_results(
     )
     if conflicts.height and not answer:
         raise DataError(format_result_question(history, conflicts, "time"))
-    return conflicts.select(key).unique()
+    return pl.concat([conflicts.select(key), unrepeated.select(key)]).unique()
 
 
-def _remove_overlapped_results(results: pl.DataFrame, old: pl.DataFrame, links: pl.DataFrame) -> pl.DataFrame:
+def _select_unrepeated_results(
+    old: pl.DataFrame, new: pl.DataFrame, links: pl.DataFrame, history: ImportHistory
+) -> pl.DataFrame:
+    """Select the `links` whose new rows only repeat some of the stored results of their time."""
+    results = old.filter(_IS_OTHER_RESULT).drop_nulls("instant").join(links, "group", "semi")
+    if results.height and not history.has_recorded_answer():
+        results = _remove_overlapped_results(results, old, links, allows_equal_times=False)
+    links = links.join(results, "group", "semi")
+    is_repetition = pl.col("is_repeated") & pl.col("has_value") & ~pl.col("is_excluded") & ~pl.col("is_known")
+    groups = (
+        new.join(links.select(group="group_new"), "group", "semi")
+        .remove(pl.col(IS_TABLE_COMPLETE) | pl.col("result_id").is_not_null())
+        .group_by(group_new="group")
+        .agg(pl.first("code", "source_index", "source_line"), is_repetition=is_repetition.all())
+    )
+    return links.join(groups.filter("is_repetition"), "group_new")
+
+
+def _remove_overlapped_results(
+    results: pl.DataFrame, old: pl.DataFrame, links: pl.DataFrame, *, allows_equal_times: bool = True
+) -> pl.DataFrame:
     """An export would also repeat a stored result if it repeats the one before it, or one of its import.
 
     Only earlier results of the same code count. An export of only changes may repeat an open visit.
@@ -70,10 +101,16 @@ def _remove_overlapped_results(results: pl.DataFrame, old: pl.DataFrame, links: 
     key, repeated = [*series_key, "batch"], old.filter("is_overlap")
     first_times = repeated.group_by(key).agg(first_time=instant.min())
     results = results.join(first_times, key, "left", nulls_equal=True).remove(pl.col("first_time") < instant)
-    results = results.join(repeated, "group", "anti").join(links, "group", "semi")
+    results = results.join(links, "group", "semi")
     # A result that the export changes is neither repeated nor omitted.
     others = pl.concat([repeated, old.remove("is_overlap").join(links, "group", "anti")])
     others = others.drop_nulls("instant").group_by(*series_key, "instant").agg(pl.all("is_overlap"))
     timed = results.drop_nulls("instant").select(*series_key, "instant", "index").sort("instant")
-    overlaps = timed.join_asof(others.sort("instant"), on="instant", by=series_key, check_sortedness=False)
+    overlaps = timed.join_asof(
+        others.sort("instant"),
+        on="instant",
+        by=series_key,
+        allow_exact_matches=allows_equal_times,
+        check_sortedness=False,
+    )
     return results.join(overlaps.filter("is_overlap"), "index", "anti")
