@@ -85,6 +85,8 @@ class ImportSequence:
                 is_late = day < max(self.imported_days)
                 answer = {"export_order": "older"} if "--export-order" in str(error) and is_late else {}
                 answer |= {"changed_results": "replace"} if "--changed-results" in str(error) else {}
+                is_visit_question = "--changed-visits" in str(error) and self.style == "omop_renumbered"
+                answer |= {"changed_visits": "replace"} if is_visit_question else {}
                 assert answer.keys() - answers.keys(), (self.steps, error)
                 answers |= answer
         self.imported_days.append(day)

@@ -1,7 +1,7 @@
 """Importing exports of the OMOP Common Data Model."""
 
 import gzip
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import polars as pl
 import pytest
@@ -11,7 +11,14 @@ from mtfed.data.importing.records import ImportOptions
 from mtfed.data.sources.omop.common_concepts import COMMON_CONCEPTS
 from mtfed.protocol.errors import DataError
 from tests.data.samples import list_events
-from tests.support.exports import create_omop_tables, create_patients, write_meds_export, write_omop_export
+from tests.support.exports import (
+    CREATININE,
+    LACTATE,
+    create_omop_tables,
+    create_patients,
+    write_meds_export,
+    write_omop_export,
+)
 
 PATIENTS = create_patients(12)
 VISIT_HEADER = (
@@ -38,6 +45,17 @@ def import_export(tmp_path):
         )
 
     return run_import
+
+
+def list_expected_events(tmp_path):
+    """A laboratory result is known 2 hours after its specimen."""
+    events = list_events(write_meds_export(tmp_path / "expected", PATIENTS))
+    laboratory_codes = {f"LOINC//{code}" for code in (CREATININE, LACTATE)}
+    delayed = [
+        (subject, time + timedelta(hours=2) if code in laboratory_codes else time, code, value)
+        for subject, time, code, value in events
+    ]
+    return sorted(delayed, key=lambda event: (event[0], event[1] or datetime.min, *event[2:]))
 
 
 def write_upper_case_tabs(directory, name, table):
@@ -85,7 +103,7 @@ def test_each_form_of_an_export_gives_the_events_of_the_cohort(import_export, tm
         write_table(export, name, table)
     options = ImportOptions(source_format="omop", date_order="day-first")
     assert not import_csv([export], tmp_path / "meds", options=options).warnings
-    assert list_events(tmp_path / "meds") == list_events(write_meds_export(tmp_path / "expected", PATIENTS))
+    assert list_events(tmp_path / "meds") == list_expected_events(tmp_path)
 
 
 def test_a_nightly_export_may_renumber_its_rows_and_omit_the_vocabulary(import_export, tmp_path):
@@ -95,7 +113,7 @@ def test_a_nightly_export_may_renumber_its_rows_and_omit_the_vocabulary(import_e
     tables = {name: table.with_columns(pl.col("^visit_occurrence_id$") + 1) for name, table in tables.items()}
     summary = import_export(write_omop_export(tmp_path / "second", tables))
     assert (summary.event_changes.replaced_row_count, summary.warnings) == (0, [])
-    assert list_events(tmp_path / "meds") == list_events(write_meds_export(tmp_path / "expected", PATIENTS))
+    assert list_events(tmp_path / "meds") == list_expected_events(tmp_path)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """A new version of an OMOP row or a FHIR resource replaces all that the previous one gave."""
 
 import os
+from dataclasses import replace
 from datetime import datetime
 
 import polars as pl
@@ -182,13 +183,17 @@ def test_a_diagnosis_waits_for_its_own_stay_if_that_has_the_number_of_an_earlier
     assert [time.day for _, time, *_ in events] == [1, 6, 1, 9, 9]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a complete export equals one of only changes")
 def test_a_death_that_a_complete_export_omits_is_removed(tmp_path):
     tables = {"person": pl.DataFrame({"person_id": [1, 2], "year_of_birth": 1950})}
     for name, subjects in (("first", [1, 2]), ("second", [2])):
         tables["death"] = pl.DataFrame({"person_id": subjects, "death_date": DISCHARGE})
         options = ImportOptions(source_format="omop", is_append=True)
-        import_csv([write_omop_export(tmp_path / name, tables)], tmp_path / "meds", options=options)
+        export = write_omop_export(tmp_path / name, tables)
+        if name == "second":
+            with pytest.raises(DataError, match="stored 'MEDS_DEATH' that the export omits"):
+                import_csv([export], tmp_path / "meds", options=options)
+            options = replace(options, omitted_rows="remove")
+        import_csv([export], tmp_path / "meds", options=options)
     assert [subject for subject, *_ in list_events(tmp_path / "meds", "MEDS_DEATH")] == [2]
 
 

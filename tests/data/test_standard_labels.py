@@ -24,6 +24,7 @@ from tests.data.standard_records import (
     create_visit,
     format_instant,
 )
+from tests.support.open_bugs import create_open_case, mark_open_bug
 
 
 @pytest.fixture
@@ -161,3 +162,51 @@ def test_class_indexes_stay_numbers_if_the_first_file_lacks_the_higher_classes(t
     events = "".join(f"{subject},{ADMISSION},HR,8{subject}\n" for subject in range(3))
     target.import_text("subject_id,time,code,numeric_value\n" + events, "--labels", path)
     assert "boolean_value" not in pl.read_parquet(target.directory / "labels/stage/*.parquet").columns
+
+
+@pytest.mark.parametrize("time", ["1900-01-01 00:00:00", "1970-01-01T00:00:00", "01.01.1900 00:00"])
+@pytest.mark.parametrize("has_date", [False, True])
+def test_a_death_with_a_placeholder_time_is_no_survival(target, time, has_date):
+    death = {
+        "person_id": 1,
+        "death_date": str(DISCHARGE.date()) if has_date else time,
+        "death_datetime": time,
+    }
+    target.import_omop(visit_occurrence=[create_visit()], death=[death], measurement=[LAST_RESULT])
+    assert target.derive_values("mortality") == [True] * has_date
+
+
+@pytest.mark.parametrize("concept_id", [f"{PATIENT_DIED}.0000000000", "4.216643e+06"])
+def test_a_concept_may_be_written_as_a_decimal(target, concept_id):
+    visits = [
+        create_visit(discharged_to_concept_id=concept_id),
+        create_visit(visit_occurrence_id=2, person_id=2, discharged_to_concept_id="0E-10"),
+    ]
+    target.import_omop(visit_occurrence=visits)
+    assert target.derive_values("mortality") == [True, False]
+
+
+@pytest.mark.parametrize(
+    "disposition", ["exp", create_open_case("home", reason="no event states a discharge at an unknown time")]
+)
+def test_a_finished_stay_without_an_end_is_not_in_hospital(target, disposition):
+    outcome = {"hospitalization": {"dischargeDisposition": {"text": disposition}}}
+    last_result = create_observation(time=DATA_END, subject=create_reference("Patient/2"))
+    target.import_fhir(create_encounter(end=None, **outcome), last_result)
+    assert target.derive_labels("first_week_outcome") == []
+
+
+def test_the_end_of_a_fatal_omop_stay_replaces_its_undated_death(target):
+    visit = create_visit(discharged_to_concept_id=PATIENT_DIED)
+    target.import_omop(visit_occurrence=[visit | {"visit_end_date": None, "visit_end_datetime": None}])
+    assert target.read_stored_rows("UNDATED_DEATH")
+    target.import_omop(visit_occurrence=[visit])
+    assert (target.read_stored_rows("UNDATED_DEATH"), target.derive_values("mortality")) == ([], [True])
+
+
+@mark_open_bug("in a hospital's export, the period ends with the patient's last record")
+def test_follow_up_ends_with_the_observation_period(target):
+    dates = {"observation_period_start_date": ADMISSION, "observation_period_end_date": DISCHARGE + 5 * DAY}
+    tables = {"observation_period": [{"person_id": 1} | dates], "measurement": [LAST_RESULT]}
+    target.import_omop(visit_occurrence=[create_visit()], **tables)
+    assert target.derive_values("readmission", "float_value") == [5]

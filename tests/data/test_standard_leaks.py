@@ -3,7 +3,11 @@
 import polars as pl
 import pytest
 
-from tests.data.samples import read_events
+from mtfed.data.event_pass import find_last_events
+from mtfed.data.importing import result_times
+from mtfed.data.meds.reader import MedsReader
+from mtfed.protocol.definition import FeatureSpec
+from tests.data.samples import list_events, read_events
 from tests.data.standard_records import (
     ADMISSION,
     COLLECTION,
@@ -29,7 +33,7 @@ from tests.data.standard_records import (
     run_command,
 )
 from tests.support.exports import create_concept, write_fhir_export
-from tests.support.open_bugs import mark_open_bug
+from tests.support.open_bugs import create_open_case, mark_open_bug
 
 
 @pytest.fixture
@@ -149,11 +153,46 @@ def test_an_omop_culture_result_is_not_known_when_its_specimen_is_taken(target):
         assert target.list_known_times("LOINC//600-7")[0] > COLLECTION
 
 
-@mark_open_bug("OMOP has no time of reporting, and only a culture has a default delay")
 def test_an_omop_laboratory_result_is_not_known_when_its_specimen_is_taken(target):
     with accept_refusal("delay"):
         target.import_omop(measurement=[create_measurement()])
         assert target.list_known_times(CREATININE_CODE)[0] > COLLECTION
+
+
+@pytest.mark.parametrize(
+    ("cells", "minutes"),
+    [
+        ({"measurement_concept_id": 0, "measurement_type_concept_id": 32856}, 120),
+        ({"measurement_concept_id": 3027315}, 30),
+        ({"measurement_concept_id": 3027018}, 0),
+        ({"value_as_number": None}, 0),
+        create_open_case({}, 390, reason="OMOP has no result time, and 5% of results take over 6.5 hours"),
+    ],
+    ids=["local_test", "blood_gas", "heart_rate", "no_result", "late_result"],
+)
+def test_an_omop_result_is_known_when_it_is_reported(target, cells, minutes):
+    target.import_omop(measurement=[create_measurement(measurement_source_value="HCG", **cells)])
+    assert target.list_known_times(None) == [COLLECTION + minutes * HOUR / 60]
+
+
+def test_a_repeated_omop_result_gets_its_delay_and_still_shows_an_overlap(target, monkeypatch):
+    results = [create_measurement(value_as_number=value) for value in (1, 2)]
+    with monkeypatch.context() as patch:  # Release 0.5.0 stored no delay.
+        patch.setattr(result_times, "delay_results", lambda rows: rows)
+        target.import_omop(measurement=results)
+    target.import_omop(measurement=[results[0], results[1] | {"value_as_number": 3}])
+    assert [row["numeric_value"] for row in target.read_stored_rows()] in ([1, 3], [3, 1])
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION + 2 * HOUR] * 2
+    run_command("data", "undo", target.directory)
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION] * 2
+
+
+def test_a_repeated_export_does_not_delay_a_charted_copy_of_a_laboratory_result(target):
+    cells = {"measurement_concept_id": 0, "measurement_source_value": "HCG"}
+    results = [create_measurement(measurement_type_concept_id=kind, **cells) for kind in (32856, 32817)]
+    for other in range(2):
+        target.import_omop(measurement=[*results, create_measurement(person_id=2 + other)])
+        assert target.list_known_times("MEASUREMENT//HCG") == [COLLECTION, COLLECTION + 2 * HOUR]
 
 
 def test_an_omop_culture_without_a_result_is_known_when_its_specimen_is_taken(target):
@@ -244,3 +283,73 @@ def test_only_a_local_culture_itself_is_delayed(target, name, day_count):
         measurement=[create_measurement(measurement_concept_id=0, measurement_source_value=name)]
     )
     assert target.list_known_times(f"MEASUREMENT//{name}") == [COLLECTION + day_count * DAY]
+
+
+@pytest.mark.parametrize("column", ["measurement_source_value", "measurement_source_concept_id"])
+def test_the_source_names_a_culture_of_any_concept(target, column):
+    concept = {"concept_id": 2 * 10**9, "vocabulary_id": "local", "concept_code": "7"}
+    concept |= {"domain_id": "Measurement", "concept_name": "URINE CULTURE"}
+    cell = concept["concept_name" if column.endswith("value") else "concept_id"]
+    culture = create_measurement(measurement_concept_id=4024509, **{column: cell})
+    target.import_omop(measurement=[culture], concept=[concept])
+    assert target.list_known_times(None) == [COLLECTION + 5 * DAY]
+
+
+def test_the_assumed_time_of_a_culture_is_no_prediction_time(target):
+    culture = create_measurement(measurement_concept_id=0, measurement_source_value="Urine culture")
+    heart_rate = create_measurement(COLLECTION + HOUR, measurement_concept_id=3027018)
+    target.import_omop(measurement=[culture, heart_rate])
+    rows = find_last_events(MedsReader(target.directory), [FeatureSpec(code="LOINC//8867-4")])
+    assert rows["prediction_time"].to_list() == [COLLECTION + HOUR]
+
+
+@pytest.mark.parametrize("exports", [[(0, 1, 2, 3)], [(0, 1), (2,), (3,)], [(0, 1), (3,), (2,)]])
+def test_a_final_result_is_not_known_at_its_preliminary_report(target, exports):
+    resources = [
+        create_observation(valueString="No growth", status="preliminary"),
+        create_report(["Observation/result"], COLLECTION + DAY),
+        create_observation(valueString="E. coli"),
+        create_report(["Observation/result"], DISCHARGE),
+    ]
+    for indexes in exports:
+        target.import_fhir(*(resources[index] for index in indexes))
+    events = read_events(target.directory).filter(pl.col("code").str.ends_with("E. COLI"))
+    assert events["time"].to_list() == [DISCHARGE]
+
+
+def test_a_later_report_does_not_delay_a_result_with_its_own_time(target):
+    target.import_fhir(
+        create_observation(valueQuantity={"value": 1}, issued=format_instant(COLLECTION + HOUR))
+    )
+    target.import_fhir(create_report(["Observation/result"], DISCHARGE))
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION + HOUR]
+
+
+@pytest.mark.parametrize("first_end", ["1900-01-01 00:00:00", ADMISSION + HOUR])
+def test_a_wrong_end_of_a_wide_row_releases_no_outcome(target, first_end):
+    for end in (first_end, DISCHARGE):
+        text = f"subject_id,time,end_time,age,severity\n1,{ADMISSION},{end},70,4\n"
+        target.import_text(text, "--wide", "--append", "--rename", "age=at_start")
+        assert ADMISSION not in target.list_known_times("severity")
+    (row,) = target.read_stored_rows("severity")
+    assert (row["known_time"], row.get("previous_versions")) == (DISCHARGE, None)
+
+
+def test_the_earlier_concept_of_a_billing_diagnosis_is_billed(target):
+    diagnosis = create_diagnosis(ADMISSION + HOUR, condition_type_concept_id=32019)
+    target.import_omop(visit_occurrence=[create_visit()], condition_occurrence=[diagnosis])
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+def test_a_diagnosis_belongs_to_the_stay_in_which_it_was_recorded(target):
+    times = {"onsetDateTime": format_instant(ADMISSION - 2 * DAY), "recordedDate": format_instant(ADMISSION)}
+    target.import_fhir(create_encounter(), create_condition(**times))
+    assert target.list_known_times(SEPSIS_CODE) == [DISCHARGE]
+
+
+@mark_open_bug("a correction without a known_time has no time of its own")
+def test_a_correction_is_not_known_before_the_export_that_lacked_it(target):
+    header, later_row = "subject_id,time,code,numeric_value,status\n", f"1,{DISCHARGE},HR,80,final\n"
+    target.import_text(f"{header}1,{COLLECTION},K,4,final\n{later_row}")
+    target.import_text(f"{header}1,{COLLECTION},K,7,corrected\n{later_row}", "--append")
+    assert min(time for _, time, _, value in list_events(target.directory, "K") if value == 7) >= DISCHARGE

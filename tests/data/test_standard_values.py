@@ -8,6 +8,7 @@ from tests.data.standard_records import (
     COLLECTION,
     DISCHARGE,
     HL7,
+    HOUR,
     SEPSIS_CODE,
     SEPSIS_CONCEPT,
     SNOMED,
@@ -17,7 +18,10 @@ from tests.data.standard_records import (
     create_measurement,
     create_observation,
     create_patient,
+    create_reference,
+    create_resource,
     format_instant,
+    run_command,
 )
 from tests.support.exports import create_concept
 from tests.support.open_bugs import mark_open_bug
@@ -94,3 +98,33 @@ def test_two_visual_acuities_with_one_numerator_have_different_values(target):
     target.import_text(f"subject_id,time,code,text_value\n1,{COLLECTION},VA,6/15\n2,{COLLECTION},VA,6/30\n")
     first, second = (row["numeric_value"] for row in target.read_stored_rows())
     assert first is None or first != second
+
+
+def test_the_source_value_na_is_sodium(target):
+    target.import_omop(
+        measurement=[create_measurement(measurement_concept_id=0, measurement_source_value="Na")]
+    )
+    assert [row["code"] for row in target.read_stored_rows()] == ["MEASUREMENT//Na"]
+
+
+def test_a_placeholder_in_birth_datetime_does_not_replace_the_year_of_birth(target):
+    target.import_omop(
+        person=[{"person_id": 1, "year_of_birth": 1961, "birth_datetime": "1900-01-01 00:00:00"}]
+    )
+    assert [time.year for time in target.list_known_times("MEDS_BIRTH")] == [1961]
+
+
+def test_a_corrected_medication_applies_to_later_exports_until_it_is_undone(target):
+    def import_dose(number, *concepts):
+        elements = {"status": "completed", "medicationReference": create_reference("Medication/m")}
+        elements["effectiveDateTime"] = format_instant(COLLECTION + number * HOUR)
+        medications = ({"resourceType": "Medication", "id": "m", "code": concept} for concept in concepts)
+        target.import_fhir(create_resource("MedicationAdministration", str(number), **elements), *medications)
+        return max(target.read_stored_rows(), key=lambda row: row["time"])["code"]
+
+    assert import_dose(0, {"text": "Norepinephrine"}) == "TEXT//Norepinephrine"
+    concept = create_concept("http://www.nlm.nih.gov/research/umls/rxnorm", "7512")
+    assert import_dose(0, concept) == import_dose(1) == "RxNorm//7512"
+    for _ in range(2):
+        run_command("data", "undo", target.directory)
+    assert import_dose(2) == "TEXT//Norepinephrine"

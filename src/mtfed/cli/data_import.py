@@ -104,6 +104,12 @@ def import_data(
             help="Whether an OMOP visit with a stored start date and a new identifier is added. It is stored."
         ),
     ] = None,
+    omitted_rows: Annotated[
+        Literal["keep", "remove"] | None,
+        typer.Option(
+            help="Whether a stored row stays that a complete OMOP or FHIR export omits. It is stored."
+        ),
+    ] = None,
     export_order: Annotated[
         Literal["older", "newer"] | None,
         typer.Option(help="Whether the export is older than imported ones, and so corrects none of theirs."),
@@ -158,6 +164,7 @@ def import_data(
         dated_results=dated_results,
         changed_results=changed_results,
         changed_visits=changed_visits,
+        omitted_rows=omitted_rows,
         export_order=export_order,
         held_out_fraction=held_out_fraction,
         mapping_path=mapping,

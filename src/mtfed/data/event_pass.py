@@ -31,7 +31,7 @@ from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.codes import CodeMatcher
 from mtfed.data.rules.normalization import NORMALIZED_COLUMNS, STORED_SCHEMA, ReadRules, annotate_events
 from mtfed.data.rules.proposals import Survey
-from mtfed.data.store.facts import TIME_TYPE, is_birth
+from mtfed.data.store.facts import ESTIMATE, TIME_TYPE, is_birth
 from mtfed.protocol.definition import FeatureSpec
 
 EventObserver = Callable[[pl.DataFrame], None]
@@ -44,6 +44,10 @@ def find_last_events(reader: MedsReader, features: Sequence[FeatureSpec]) -> pl.
     time, order, rules = pl.col("time"), pl.col("order"), _compile_rules(reader, features)
     tables = [ROW_SCHEMA.to_frame()]
     for batch in reader.iterate_stored_events():
+        if "known_time_kind" in batch:
+            batch = batch.with_columns(
+                pl.when(pl.col("known_time_kind").ne_missing(ESTIMATE)).then("known_time")
+            )
         events = annotate_events(batch, rules)
         is_real = pl.col("defect").is_null() & ~is_maximum_date(time)
         # An open stay may end on a date such as 2099-12-31, years after the subject's other events.

@@ -198,21 +198,22 @@ def _link_encounters(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFra
 
 
 def _assign_stays(rows: pl.DataFrame, encounters: pl.DataFrame) -> pl.DataFrame:
-    """Give a row without an encounter the last stay that has begun by its day, unless that has ended."""
+    """Give a row without an encounter the last stay that began by the day of its entry, unless it ended."""
     stays = encounters.filter("is_stay").select(
         "subject_id", "start_time", "end_time", stay_id=_ID, start_day=pl.col("start_time").dt.truncate("1d")
     )
     assigned = (
         rows.filter(_ID.is_null(), _TIME.is_not_null())
-        .sort("time")
+        .with_columns(last_time=pl.max_horizontal("time", "recorded_time"))
+        .sort("last_time")
         .join_asof(
             stays.drop_nulls("start_day").sort("start_time", "stay_id"),
-            left_on="time",
+            left_on="last_time",
             right_on="start_day",
             by="subject_id",
             check_sortedness=False,
         )
-        .remove(pl.col("end_time") < _TIME)
+        .remove(pl.col("end_time") < pl.col("last_time"))
         .with_columns(pl.col("stay_id").alias(ENCOUNTER_ID))
     )
     return pl.concat([rows, assigned.select(rows.columns)]).drop_nulls(ENCOUNTER_ID)

@@ -17,10 +17,11 @@ from mtfed.data.importing.export_order import ExportOrder
 from mtfed.data.importing.exports import Export, ExportReader, read_state, subtract_rows
 from mtfed.data.importing.history import KNOWN_REMARK, MISSED_REMARK, ImportHistory
 from mtfed.data.importing.moved_resources import MovedResources
+from mtfed.data.importing.omitted_rows import COMPLETE_TABLES_CODE, OmittedRows, select_omitted_rows
 from mtfed.data.importing.result_ids import resolve_reentered_rows
 from mtfed.data.meds.directory import EVENTS_DIRECTORY
 from mtfed.data.rules.proposals import Survey
-from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, REPORT_CODE
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, REPORT_CODE, RESULT_KIND
 from mtfed.data.store.batches import BatchRecord
 from mtfed.data.store.deleted_ids import DeletedIds
 from mtfed.data.store.facts import INSTANT, NO_TIME, SOURCE_FACTS, add_missing_columns, is_birth
@@ -55,6 +56,11 @@ class EventImporter:
         stored = read_state(self._describer, shards)
         rows = correct_births(shards, rows, self._describer.mapping, self._history).drop("has_century")
         rows = self._prepare_rows(stored, rows)
+        omitted, answer = None, self._batch.omitted_rows
+        if self._batch.source_format != "table" and (answer == "remove" or (stored.height and not answer)):
+            omitted = OmittedRows(stored, rows, self._describer.rules.stated, self._history)
+            if answer == "remove":
+                rows = pl.concat([rows, omitted.create_markers()], how="diagonal_relaxed")
         is_own = _SOURCE_INDEX.is_in(self._batch.list_own_indexes())
         own, known = (
             (rows.filter(is_own), rows.remove(is_own)) if self._has_known_files() else (rows, rows[:0])
@@ -65,6 +71,8 @@ class EventImporter:
         )
         replaced_indexes, added = self._apply_export(stored, own, history, self._survey)
         subject_ids = self._list_affected_subjects(stored, own, known, replaced_indexes, added)
+        if omitted and not answer and own.height and self._order.next_batch is None:
+            omitted.raise_question(replaced_indexes)
         if subject_ids.len():
             is_affected = _is_in(subject_ids)
             if is_stated_older and self._moved.matches.height:
@@ -106,8 +114,10 @@ class EventImporter:
         if self._batch.source_format == "table":
             return self._resolve_reentered_rows(rows)
         is_omop = self._batch.source_format == "omop"
-        rows = result_times.delay_cultures(rows) if is_omop else result_times.apply_report_times(rows)
-        rows = encounters.prepare_rows(rows).remove(pl.col("result_id").is_in(self._deleted_ids))
+        rows = result_times.delay_results(rows) if is_omop else result_times.apply_report_times(rows)
+        rows = encounters.prepare_rows(rows.drop(RESULT_KIND)).remove(
+            pl.col("result_id").is_in(self._deleted_ids)
+        )
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
         return row_identifiers.assess_identifiers(stored, rows)
 
@@ -139,14 +149,27 @@ class EventImporter:
         self, stored: pl.DataFrame, rows: pl.DataFrame, history: ImportHistory, survey: Survey | None = None
     ) -> tuple[pl.Series, pl.DataFrame]:
         """Return the indexes of the replaced `stored` rows, and the rows to add."""
+        stated, markers = self._describer.rules.stated, rows.filter(code=COMPLETE_TABLES_CODE)
+        rows = rows.remove(code=COMPLETE_TABLES_CODE) if markers.height else rows
+        reports = rows.filter(code=REPORT_CODE)
         if history.batch.source_format == "fhir":
             rows = result_times.repeat_reported_results(stored, rows)
         kept, rows = visit_keys.add_suffixes(stored.with_row_index("stored_index"), rows, history)
         removed = kept.clear()
         if history.batch.source_format != "table":
-            removed, rows = source_records.replace_records(kept, rows, self._describer.rules.stated, history)
-            kept = kept.join(removed, "stored_index", "anti", maintain_order="left")
+            removed, new_rows = source_records.replace_records(kept, rows, stated, history)
+            if markers.height:
+                others = kept.join(removed, "stored_index", "anti")
+                removed = pl.concat([removed, select_omitted_rows(others, rows, markers, stated, history)])
+            kept, rows = kept.join(removed, "stored_index", "anti", maintain_order="left"), new_rows
         kept, moved_indexes, rows = encounters.apply_encounter_times(kept, removed, rows, history)
+        if reports.height or history.batch.source_format == "omop":
+            kept, delayed_indexes = (
+                result_times.delay_reported_results(kept, reports)
+                if reports.height
+                else result_times.delay_stored_results(kept, rows)
+            )
+            moved_indexes = pl.concat([moved_indexes, delayed_indexes])
         if survey and rows.height:
             survey.observe_events(rows)
         indexes, added = EventMerger(self._describer, history).merge_rows(kept.drop("stored_index"), rows)
@@ -241,7 +264,8 @@ class EventImporter:
         ):
             skipped = encounters.restore_exported_rows(table).join(exported, facts, "anti", nulls_equal=True)
             self._history.record_remark(
-                remark, skipped.remove(pl.col("code").is_in([EMPTY_RECORD_CODE, REPORT_CODE]))
+                remark,
+                skipped.remove(pl.col("code").is_in([EMPTY_RECORD_CODE, REPORT_CODE, COMPLETE_TABLES_CODE])),
             )
         return subtract_rows(stored, state)["index"], _adopt_rows(
             subtract_rows(state, stored), self._batch.number

@@ -138,6 +138,7 @@ def _stage_import(
         dated_results=options.dated_results,
         changed_results=options.changed_results or (batches[-1].changed_results if batches else None),
         changed_visits=options.changed_visits or (batches[-1].changed_visits if batches else None),
+        omitted_rows=options.omitted_rows or (batches[-1].omitted_rows if batches else None),
     )
     history, survey = ImportHistory(batches, record, context.files), Survey(rules, mapping)
     order = ExportOrder(batches, record, options.export_order)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
-from mtfed.data.store.batches import ChangeCounts, ResultAnswer, SourceFormat
+from mtfed.data.store.batches import ChangeCounts, OmissionAnswer, ResultAnswer, SourceFormat
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,6 +41,8 @@ class ImportOptions:
     """The same for a row that may be a correction or a second result. None continues the last answer."""
     changed_visits: ResultAnswer | None = None
     """The same for an OMOP visit with the concept and start date of a stored one, but another identifier."""
+    omitted_rows: OmissionAnswer | None = None
+    """What a stored row becomes that an OMOP or FHIR export omits. None continues the last answer."""
     held_out_fraction: float | None = None
     """Of the new subjects. None continues that of the previous import."""
     export_order: Literal["older", "newer"] | None = None

@@ -4,10 +4,21 @@ from datetime import timedelta
 
 import polars as pl
 
-from mtfed.data.sources.standard.table import REPORT_CODE
-from mtfed.data.store.facts import LINKED_IDS
+from mtfed.data.importing.encounters import HAS_TIME_OF_DAY
+from mtfed.data.sources.omop.common_concepts import LABORATORY_CONCEPTS
+from mtfed.data.sources.standard.table import CULTURE, LABORATORY, REPORT_CODE, RESULT_KIND
+from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, select_period_end
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
+_LABORATORY_DELAY, _BLOOD_GAS_DELAY = timedelta(hours=2), timedelta(minutes=30)
+"""journal/omop-laboratory-results-known-too-early.md has the measured delays, and the cost of longer ones."""
+_BLOOD_GAS_CODES = [
+    f"LOINC//{code}"
+    for code in (
+        *("11558-4", "11557-6", "11556-8", "11555-0", "2744-1", "2019-8", "2703-7", "1925-7"),
+        *("32693-4", "2518-9", "2519-7"),  # Lactate in whole blood.
+    )
+]
 _CULTURE_DELAY = timedelta(days=5)
 """A negative blood culture is reported after this incubation."""
 _CULTURE_CODES = [
@@ -19,19 +30,19 @@ _CULTURE_CODES = [
         *("580-1", "543-9"),
     )
 ]
-_LOCAL_CULTURE_CODE = r"(?i)^MEASUREMENT//.*(?:culture|培养)"
-_SCREENING_CODE = r"(?i)\b(?:reflex|rflx|if indicated|urinalysis|ua)\b"
-"""Such a test only leads to a culture."""
+_CULTURE_CODES += ["SNOMED//30088009", "OMOP//3023368", "OMOP//4107893"]  # Blood cultures without a name.
+_HAS_RESULT = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
 _ORIGIN_COLUMNS = ("batch", "source_index", "source_line")
 _KEY = ["subject_id", "result_id"]
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
 
 
 def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
-    """A FHIR result is known when its report is issued, or else its panel.
+    """A FHIR result is known when its last report is issued, or else its panel.
 
     A row with `REPORT_CODE` remains for each such result that the export lacks.
     """
+    rows = rows.with_columns(has_issue_time=pl.when(pl.col("known_time").is_not_null()).then(True))
     panels = rows.drop_nulls(LINKED_IDS).filter(pl.col("result_id").str.starts_with("Observation/"))
     reports = rows.filter(code=REPORT_CODE)
     if not (reports.height or panels.height):
@@ -39,7 +50,7 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
     # A panel's own time precedes that of its report here.
     own_times = panels.drop_nulls("known_time").sort(KNOWN_END_TIME, descending=True)
-    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME)]).select(
+    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME, descending=True)]).select(
         *_KEY, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS
     )
     added = times = times.unique(_KEY, keep="first")
@@ -75,15 +86,61 @@ def repeat_reported_results(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.Data
     return pl.concat([rows.remove(code=REPORT_CODE), results], how="diagonal_relaxed")
 
 
-def delay_cultures(rows: pl.DataFrame) -> pl.DataFrame:
+def delay_reported_results(stored: pl.DataFrame, reports: pl.DataFrame) -> tuple[pl.DataFrame, pl.Series]:
+    """Move the `stored` results that have the time of an earlier report, which has dated them.
+
+    The earlier report may have had another version of the result.
+    """
+    times = reports.select(*_KEY, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS, report_time=KNOWN_END_TIME)
+    changes = (
+        stored.join(times, _KEY, "semi")
+        .filter(pl.col("has_issue_time").is_null())
+        .select("stored_index", *_KEY, stored_time=KNOWN_END_TIME)
+        .join(times, _KEY)
+        .filter(pl.col("stored_time") < pl.col("report_time"))
+    )
+    return _update_known_times(stored, changes)
+
+
+def delay_results(rows: pl.DataFrame) -> pl.DataFrame:
     """OMOP has only the time of the specimen. A row without a result shows that one was taken."""
-    codes = rows["code"].unique()
-    codes = codes.filter(~codes.str.contains(_SCREENING_CODE))
-    codes = codes.filter(codes.is_in(_CULTURE_CODES) | codes.str.contains(_LOCAL_CULTURE_CODE))
-    has_result = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_null())
-    is_culture = pl.col("code").is_in(codes.implode()) & has_result & pl.col("local_time").is_not_null()
-    values = (pl.col("local_time") + _CULTURE_DELAY, pl.col("time_kind"), pl.col("utc_offset_seconds"))
+    code, kind, time = map(pl.col, ("code", RESULT_KIND, "local_time"))
+    is_culture = kind.eq_missing(CULTURE) | code.is_in(_CULTURE_CODES)
+    is_laboratory = (kind == LABORATORY) | code.is_in(list(LABORATORY_CONCEPTS.values()))
+    delay = pl.when(code.is_in(_BLOOD_GAS_CODES)).then(_BLOOD_GAS_DELAY).otherwise(_LABORATORY_DELAY)
+    known_time = (
+        pl.when(_HAS_RESULT, is_culture)
+        .then(select_period_end(time, pl.col("time_kind")) + _CULTURE_DELAY)
+        .when(_HAS_RESULT, is_laboratory, HAS_TIME_OF_DAY)  # A date is known at its end.
+        .then(time + delay)
+    )
+    known_kind = pl.when(is_culture).then(pl.lit(ESTIMATE)).otherwise("time_kind")
+    values = (known_time, known_kind, pl.col("utc_offset_seconds"))
     return rows.with_columns(
-        pl.when(is_culture).then(value).otherwise(name).alias(name)
+        pl.when(known_time.is_not_null()).then(value).otherwise(name).alias(name)
         for name, value in zip(_KNOWN_COLUMNS, values, strict=True)
     )
+
+
+def delay_stored_results(stored: pl.DataFrame, rows: pl.DataFrame) -> tuple[pl.DataFrame, pl.Series]:
+    """Give the results that release 0.5.0 stored the delay of the equal `rows`, which then repeat them."""
+    key, is_delayed = (
+        ["subject_id", "code", "time", "numeric_value", "text_value"],
+        pl.col("known_time").is_not_null(),
+    )
+    has_delayed_code = pl.col("code").is_in(rows.filter(is_delayed, _HAS_RESULT)["code"].unique().implode())
+    candidates = stored.filter(~is_delayed, has_delayed_code).select("stored_index", *key)
+    # Of two equal rows, the one without a delay decides.
+    equal = (
+        rows.select(*key, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
+        .join(candidates, key, nulls_equal=True)
+        .sort("known_time")
+    )
+    return _update_known_times(stored, equal.unique("stored_index", keep="first").filter(is_delayed))
+
+
+def _update_known_times(stored: pl.DataFrame, changes: pl.DataFrame) -> tuple[pl.DataFrame, pl.Series]:
+    """Return `stored`, and the `stored_index` of each row that has changed."""
+    changes = changes.select("stored_index", *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
+    updated = stored.update(changes, on="stored_index", include_nulls=True) if changes.height else stored
+    return updated, changes["stored_index"]

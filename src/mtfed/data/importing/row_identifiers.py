@@ -48,7 +48,10 @@ def assess_identifiers(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame
     confirmation_count = count_rows("is_confirmed", "is_similar")
     is_renumbered = count_rows("is_contradicted") > confirmation_count
     is_shifted = is_renumbered | (count_rows("is_reused") > 0)
-    has_changed_id = (is_shifted | "is_contradicted") & "has_other_id"
+    # A shared start time counts if the export overlaps, and so would have both visits, and is numbered anew.
+    is_moved_visit = (is_renumbered & "is_moved").any() & pl.col("has_stored_start_time")
+    is_moved_visit &= is_renumbered | (count_rows("is_confirmed") == 0)
+    has_changed_id = ((is_shifted | "is_contradicted") & "has_other_id") | is_moved_visit
     # An identifier of the same subject proves nothing by itself, because exports are sorted by subject.
     is_doubtful = count_rows("is_contradicted", "is_dissimilar") > confirmation_count
     has_stable_id = (
@@ -60,7 +63,7 @@ def assess_identifiers(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame
     marks = marks.select(
         *_ROW_KEY,
         has_stable_id.alias(HAS_STABLE_ID),
-        pl.when(is_shifted & "is_mostly_repeated").then(True).alias(IS_TABLE_COMPLETE),
+        pl.when((is_shifted & "is_mostly_repeated") | is_moved_visit).then(True).alias(IS_TABLE_COMPLETE),
     )
     return rows.drop(HAS_STABLE_ID, IS_TABLE_COMPLETE).join(marks, _ROW_KEY, "left", maintain_order="left")
 
@@ -134,8 +137,9 @@ def _mark_rows(old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
         ]
     )
     # Two visits may share their start, or be on one date. Only a renumbered one shares more.
-    starts = new.filter(_IS_START).group_by(_CONTENT_KEY)
-    starts = starts.agg(start_time=pl.min("time"), start_date=pl.min("date"))
+    starts = (
+        new.filter(_IS_START).group_by(_CONTENT_KEY).agg(start_time=pl.min("time"), start_date=pl.min("date"))
+    )
     distinctive = moved.join(starts, _CONTENT_KEY, "left").remove(
         (pl.col("time") == pl.col("start_time"))
         | (~pl.col("has_time_of_day") & (pl.col("date") == pl.col("start_date")))
@@ -145,6 +149,8 @@ def _mark_rows(old: pl.DataFrame, new: pl.DataFrame) -> pl.DataFrame:
     subsets = {
         "is_confirmed": confirmed,
         "has_other_id": other_ids,
+        "has_stored_start_time": moved.filter(_IS_START, "has_time_of_day"),
+        "is_moved": distinctive,
         "is_reused": reused,
         "is_contradicted": pl.concat([reused, distinctive.drop("start_time", "start_date")]),
         "is_changed": pairs,

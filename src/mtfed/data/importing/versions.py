@@ -32,7 +32,8 @@ def keep_replaced_versions(
 ) -> pl.DataFrame:
     """In each of `pairs`, the one of `rows` at `index` replaces the `stored` one at `stored_index`.
 
-    An equal result from a file with other column roles is the same version, with a more complete time.
+    An equal result from a file with other column roles is the same version, with a more complete time. A
+    corrected `end_time` starts no version, because the result was not known at the wrong one.
     """
     if not pairs.height:
         return rows
@@ -43,7 +44,7 @@ def keep_replaced_versions(
     replaced = stored[pairs["stored_index"]].with_columns(target=pairs["index"])
     versions = [
         list_versions(replaced, "target"),
-        replaced.filter(is_version).select("target", *VERSION_SCHEMA),
+        replaced.filter(is_version).remove(pl.col("has_end_time")).select("target", *VERSION_SCHEMA),
     ]
     return attach_versions(rows, pl.concat(versions))
 

@@ -28,7 +28,12 @@ def add_suffixes(
     if not (old.height and new.height):
         return stored, rows
     old, new = _number_visits(old), _number_visits(new)
-    numbers = _match_visits(_list_visits(old), _list_visits(new), history)
+    subject_ids = pl.concat(
+        table.filter(IS_TABLE_COMPLETE)["subject_id"].unique() for table in (stored, rows)
+    )
+    has_complete_table = pl.col("subject_id").is_in(subject_ids.implode())
+    visits = _list_visits(new).with_columns(has_complete_table=has_complete_table)
+    numbers = _match_visits(_list_visits(old), visits, history)
     new = new.join(numbers, [*_KEY, "number"]).with_columns(number="stored_number")
     return _append_numbers(stored, old), _append_numbers(rows, new)
 
@@ -58,6 +63,7 @@ def _list_visits(events: pl.DataFrame) -> pl.DataFrame:
         is_overnight=pl.col("local_time").dt.date().n_unique() > 1,
         is_renumbered=pl.col(HAS_STABLE_ID).eq(False).any(),
         is_complete=pl.any(IS_TABLE_COMPLETE),
+        is_stable=pl.any(HAS_STABLE_ID),
         has_reused_id=(_ID != EXPORTED_ID).any(),
     )
     visits = visits.with_columns(pl.col("is_renumbered").any().over(_KEY), visit_count=pl.len().over(_KEY))
@@ -70,11 +76,9 @@ def _match_visits(old: pl.DataFrame, new: pl.DataFrame, history: ImportHistory) 
     An equal end outranks the identifier only in an export that has all visits of a start, numbered anew.
     """
     counts = old.group_by(_KEY).agg(stored_count=pl.len())
-    new = new.join(counts, _KEY, maintain_order="left")
-    stored_columns = pl.col(
-        "number", "exported_id", "end_time", "is_renumbered", "has_reused_id"
-    ).name.prefix("stored_")
-    old = old.select(*_KEY, "exported_id", "end_time", stored_columns)
+    new = new.drop("has_reused_id").join(counts, _KEY, maintain_order="left")
+    stored_columns = pl.col("number", "exported_id", "end_time").name.prefix("stored_")
+    old = old.select(*_KEY, "exported_id", "end_time", stored_columns, "has_reused_id")
     is_partial, is_any = pl.col("visit_count") < pl.col("stored_count"), pl.lit(True)
     levels: tuple[tuple[list[str], pl.Expr], ...] = (
         (["exported_id", "end_time"], is_any),
@@ -104,10 +108,12 @@ def _remove_other_visits(pairs: pl.DataFrame, history: ImportHistory) -> pl.Data
     is_open = pl.col("stored_end_time").is_null()
     has_equal_end = pl.col("end_time").eq_missing(pl.col("stored_end_time"))
     is_renumbered = pl.col("is_renumbered") | pl.col("stored_exported_id").is_null()
-    # With a time of day, an earlier export's evidence of renumbering suffices.
-    is_renumbered |= pl.col("has_time_of_day") & (pl.col("stored_is_renumbered") | "stored_has_reused_id")
+    # With a time of day, the evidence of the subject's other rows and exports suffices.
+    has_evidence = pl.col("has_time_of_day") & "has_complete_table" & ~pl.col("is_stable")
+    is_renumbered |= has_evidence | (pl.col("has_time_of_day") & "has_reused_id")
+    is_complete = pl.col("is_complete") | has_evidence
     is_proven = (has_equal_end & pl.col("is_overnight")) | (
-        is_renumbered & (is_open | has_equal_end | pl.col("is_complete"))
+        is_renumbered & (is_open | has_equal_end | is_complete)
     )
     batch, undecided = history.batch, pairs.remove(is_proven)
     if batch.changed_visits == "replace":

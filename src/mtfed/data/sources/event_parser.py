@@ -2,7 +2,7 @@
 
 import polars as pl
 
-from mtfed.data.rules.calendar import is_placeholder_birth, is_placeholder_date
+from mtfed.data.rules.calendar import is_past_placeholder, is_placeholder_birth, is_placeholder_date
 from mtfed.data.sources.cells import is_missing, parse_identifiers, record_remark, skip_rows
 from mtfed.data.sources.csv.table import TOTAL_PATTERN
 from mtfed.data.sources.dummy_dates import DummyDateCheck
@@ -139,7 +139,12 @@ class EventParser:
             return frame.with_columns(has_end_time=False)
         waits = ~is_missing(_VALUE) & ~pl.col("is_at_start") & ~is_birth(pl.col("name"))
         if self._layout.is_wide:
-            is_open = pl.all_horizontal(pl.col(f"{prefix}_kind") == NO_TIME for prefix in self._end_prefixes)
+            start_time = select_local_time("time", 0)
+            is_open = pl.all_horizontal(
+                (pl.col(f"{prefix}_kind") == NO_TIME)
+                | is_past_placeholder(select_local_time(prefix, 0), start_time).fill_null(False)
+                for prefix in self._end_prefixes
+            )
             frame = skip_rows(self._summary, frame, waits & is_open, "no end time yet", "name")
         names = [f"{prefix}_{index}" for prefix in self._end_prefixes for index in (0, 1)]
         frame = frame.with_columns(pl.when(waits).then(pl.col(names)))

@@ -31,6 +31,7 @@ MIGRATED_BATCH_NUMBER = 0
 
 SourceFormat = Literal["table", "omop", "fhir"]
 ResultAnswer = Literal["add", "replace"]
+OmissionAnswer = Literal["keep", "remove"]
 
 
 @dataclass
@@ -74,7 +75,8 @@ class BatchRecord(Struct, frozen=True, kw_only=True):
     changed_results: ResultAnswer | None = None
     """Unlike `dated_results`, it also applies to the later imports."""
     changed_visits: ResultAnswer | None = None
-    """So does this answer."""
+    omitted_rows: OmissionAnswer | None = None
+    """So do these two answers."""
     next_batch: Count | None = None
     """If the export was imported late, the first earlier batch that has a newer one."""
 

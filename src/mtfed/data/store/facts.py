@@ -18,6 +18,8 @@ INSTANT, DATE, MONTH, YEAR, OFFSET, NO_TIME = "instant", "date", "month", "year"
 """The values of `time_kind`. An `INSTANT` was written with a time of day, which may be 00:00."""
 EXACT = "exact"
 """An `INSTANT` that is literal even at 00:00 or on a placeholder date."""
+ESTIMATE = "estimate"
+"""A `known_time_kind`: an `INSTANT` that the import has assumed, and which may not have passed yet."""
 PERIOD_LENGTHS = {DATE: "1d", MONTH: "1mo", YEAR: "1y"}
 OPEN_TIME = datetime(9999, 1, 1)
 """The time of a row whose encounter has not ended, and the `known_time` of an outcome without an end."""
@@ -53,6 +55,7 @@ HAS_STABLE_ID, IS_TABLE_COMPLETE = "has_stable_id", "is_table_complete"
 SOURCE_FACTS = pl.Schema(
     {
         "has_end_time": pl.Boolean(),  # `known_time` may be the row's end.
+        "has_issue_time": pl.Boolean(),  # `known_time` is a FHIR resource's own, and not its report's.
         "has_retraction_column": pl.Boolean(),  # A null `status` states that the row is not retracted.
         ENCOUNTER_ID: pl.String(),
         ENCOUNTER_RULE: pl.String(),

@@ -63,9 +63,8 @@ def iterate_fhir_tables(
             f"{len(other_paths):,} files such as {other_paths[0]} are not read. A file of FHIR resources has "
             "one in each line, and is named *.ndjson or *.ndjson.gz"
         )
-    iterate_uses = functools.partial(
-        events.iterate_medication_events, find_codes=Medications(writer, paths).find_codes
-    )
+    medications = Medications(writer, paths, is_older=context.options.export_order == "older")
+    iterate_uses = functools.partial(events.iterate_medication_events, find_codes=medications.find_codes)
     readers: _Readers = {
         "Patient": (resources.Patient, events.iterate_patient_events),
         "Observation": (resources.Observation, events.iterate_observation_events),
@@ -197,6 +196,8 @@ class _FileReader:
                 self.untimed_count += 1
         if name == "Patient" and resource.deceased_boolean and not resource.deceased_date_time:
             self._report.count_record(codes.UNDATED_DEATH_REMARK, line, "deceasedBoolean")
+        if name == "Patient" and any(link.type == "replaced-by" for link in resource.link):
+            self._report.count_record("replaced by another Patient, but stays a separate subject", line)
         if name == "DiagnosticReport" and all(event.result_id for event in listed):
             self._report.count_record("no event: a report only dates its results", line)
             if resource.status in ("final", "preliminary", "partial", "registered"):

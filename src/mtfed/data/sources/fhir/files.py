@@ -11,10 +11,12 @@ from pathlib import Path
 import msgspec
 import polars as pl
 
-from mtfed.data.meds.parquet import read_table
+from mtfed.data.meds.parquet import translate_errors
 from mtfed.data.sources.fhir import resources
 from mtfed.data.sources.fhir.codings import get_target_id, list_codes
 from mtfed.data.store.batch_writer import BatchWriter
+from mtfed.data.store.facts import add_missing_columns
+from mtfed.data.store.shards import read_all_columns
 from mtfed.protocol.base import T
 from mtfed.protocol.errors import DataError
 
@@ -22,7 +24,8 @@ MEDICATIONS_FILE = "metadata/fhir_medications.parquet"
 
 _SUFFIX = re.compile(r"\.(?:ndjson|jsonl)(?:\.gz)?$")
 _OTHER_SUFFIX = re.compile(r"\.(?:(?:nd)?jsonl?|xml|zip|tar|tgz|gz|parquet)\b")
-_MEDICATION_SCHEMA = pl.Schema({"medication_id": pl.String, "code": pl.String})
+_MEDICATION_SCHEMA = pl.Schema({"medication_id": pl.String, "code": pl.String, "batch": pl.Int32})
+"""The rows of a medication's last `batch` are current. Release 0.5.0 wrote no such column."""
 
 
 def list_resource_files(directory: Path) -> tuple[list[Path], list[Path]]:
@@ -119,7 +122,7 @@ def list_modifiers(content: bytes) -> list[str]:
 class Medications:
     """The codes of the Medication resources. A directory keeps them, because later exports omit them."""
 
-    def __init__(self, writer: BatchWriter, paths: Sequence[Path]) -> None:
+    def __init__(self, writer: BatchWriter, paths: Sequence[Path], *, is_older: bool) -> None:
         self._resources: dict[str, resources.Medication] = {}
         for file in map(ResourceFile, paths):
             with file.translate_errors():
@@ -128,15 +131,19 @@ class Medications:
                         self._resources[header.id] = decode_resource(content, resources.Medication)
         self._codes: dict[str, list[str]] = {}
         if path := writer.update.find_file(MEDICATIONS_FILE):
-            self._codes = dict(read_table(path, _MEDICATION_SCHEMA).group_by("medication_id").all().rows())
-        added = {
-            key: self._list_codes(item) for key, item in self._resources.items() if key not in self._codes
-        }
-        self._codes |= added
-        rows = [(key, code) for key, codes in added.items() for code in codes]
-        writer.extend_table(
-            MEDICATIONS_FILE, pl.DataFrame(rows, _MEDICATION_SCHEMA, orient="row"), ["medication_id"]
-        )
+            with translate_errors(path):
+                stored = add_missing_columns(read_all_columns(path), _MEDICATION_SCHEMA)
+            number = pl.col("batch").fill_null(0)
+            stored = stored.filter(number == number.max().over("medication_id"))
+            self._codes = dict(stored.group_by("medication_id").agg("code").rows())
+        exported = {key: self._list_codes(item) for key, item in self._resources.items()}
+        changed = {key: codes for key, codes in exported.items() if codes and codes != self._codes.get(key)}
+        # A missed export corrects no stored medication.
+        keys = [key for key in changed if not (is_older and key in self._codes)]
+        rows = [(key, code, writer.number) for key in keys for code in changed[key]]
+        self._codes |= changed
+        table = pl.DataFrame(rows, _MEDICATION_SCHEMA, orient="row")
+        writer.extend_table(MEDICATIONS_FILE, table, ["medication_id", "batch"])
 
     def find_codes(self, use: resources.MedicationUse) -> list[str]:
         """An unknown medication has its displayed name, or else an empty code."""

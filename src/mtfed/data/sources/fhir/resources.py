@@ -71,7 +71,12 @@ class Resource(Header):
     encounter: Reference | None = None
 
 
+class Link(Element):
+    type: str = ""
+
+
 class Patient(Resource):
+    link: list[Link] = []
     gender: str = ""
     birth_date: str = ""
     deceased_date_time: str = ""

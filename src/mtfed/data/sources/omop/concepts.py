@@ -13,9 +13,10 @@ from mtfed.data.store.batch_writer import BatchWriter
 
 CONCEPTS_FILE = "metadata/omop_concepts.parquet"
 UNKNOWN_PREFIX = "OMOP//"
+CULTURE_NAME = r"(?i)culture|培养"
 
 _SCHEMA = pl.Schema({"concept_id": pl.Int64, "code": pl.String, "answer": pl.String})
-"""`answer` is the name of a concept that is a result, such as Positive, or a fatal disposition."""
+"""`answer` is the name of a concept that is a result, such as Positive, a fatal disposition or a culture."""
 _FATAL_NAME = r"(?i)^(?:patient )?(?:expired|died|deceased)$"
 _REQUIRED_COLUMNS = ("concept_id", "vocabulary_id", "concept_code")
 
@@ -86,11 +87,11 @@ def _iterate_concepts(path: Path, options: ImportOptions) -> Iterator[pl.DataFra
         for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
             cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
             name = pl.col("concept_name")
+            is_culture = (pl.col("domain_id") == "Measurement") & name.str.contains(CULTURE_NAME)
+            is_answer = (pl.col("domain_id") == "Meas Value") | name.str.contains(_FATAL_NAME) | is_culture
             concepts = cells.select(
                 parse_concept_ids(path, cells["concept_id"]),
                 code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
-                answer=pl.when((pl.col("domain_id") == "Meas Value") | name.str.contains(_FATAL_NAME)).then(
-                    name
-                ),
+                answer=pl.when(is_answer).then(name),
             )
             yield concepts.drop_nulls(["concept_id", "code"])

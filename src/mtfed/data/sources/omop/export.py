@@ -14,7 +14,7 @@ from mtfed.data.features import BIRTH_CODE
 from mtfed.data.sources.files import SourceContext
 from mtfed.data.sources.omop.concepts import Vocabulary
 from mtfed.data.sources.omop.files import iterate_cells, list_table_files, open_omop_table
-from mtfed.data.sources.omop.records import RECORD_TABLES, list_time_columns, select_time
+from mtfed.data.sources.omop.records import RECORD_TABLES, is_placeholder_text, list_time_columns, select_time
 from mtfed.data.sources.omop.visits import VISIT_COLUMNS, list_encounters
 from mtfed.data.sources.standard import codes
 from mtfed.data.sources.standard.encounters import list_encounter_events
@@ -23,6 +23,8 @@ from mtfed.data.sources.standard.table import StandardTable
 from mtfed.data.sources.time_columns import TimeParser
 from mtfed.data.store.batch_writer import BatchWriter
 from mtfed.protocol.errors import DataError
+
+EVENT_TABLES = ("person", "death", "visit_occurrence", "visit_detail", *RECORD_TABLES)
 
 _GENDERS = {"8532": codes.FEMALE, "8507": codes.MALE}
 _SOURCE_GENDERS = {"f": codes.FEMALE, "female": codes.FEMALE, "m": codes.MALE, "male": codes.MALE}
@@ -40,7 +42,7 @@ def iterate_omop_tables(
     directory: Path, context: SourceContext, writer: BatchWriter, warnings: list[str]
 ) -> Iterator[StandardTable]:
     """Each table must be read before the next is requested."""
-    names = ["person", "death", "visit_occurrence", "visit_detail", *RECORD_TABLES]
+    names = EVENT_TABLES
     files, similar_paths = list_table_files(directory, [*names, "concept"])
     if not any(files[name] for name in names):
         raise DataError(f"{directory} has no CSV or Parquet file of the OMOP tables {', '.join(names)}")
@@ -105,11 +107,12 @@ def _list_person_events(cells: pl.DataFrame, report: ReadReport) -> pl.DataFrame
     date = pl.coalesce(
         pl.concat_str(year, month, day, separator="-"), pl.concat_str(year, month, separator="-"), year
     )
-    concept = pl.col("gender_concept_id")
+    birth_time, concept = pl.col("birth_datetime"), pl.col("gender_concept_id")
+    has_birth_time = ~is_placeholder_text(birth_time) | birth_time.str.contains(year, literal=True)
     source_gender = pl.when(concept.fill_null("0") == "0").then("gender_source_value").str.to_lowercase()
     persons = cells.with_columns(
         subject_id=_PERSON,
-        birth_time=pl.coalesce("birth_datetime", date),
+        birth_time=pl.coalesce(pl.when(has_birth_time).then(birth_time), date, birth_time),
         gender=pl.coalesce(
             concept.replace_strict(_GENDERS, default=None),
             source_gender.replace_strict(_SOURCE_GENDERS, default=None),
@@ -119,14 +122,14 @@ def _list_person_events(cells: pl.DataFrame, report: ReadReport) -> pl.DataFrame
     report.count_rows("neither female nor male", persons.filter(pl.col("gender").is_null()), concept)
     births = persons.select("line", "subject_id", code=pl.lit(BIRTH_CODE), time="birth_time")
     genders = persons.select("line", "subject_id", code="gender", result_id="person/" + _PERSON)
-    deaths = _list_deaths(cells.filter(select_time("death").is_not_null()), report)
+    deaths = _list_deaths(cells.filter(~is_placeholder_text(select_time("death"))), report)
     return pl.concat([births.drop_nulls("time"), genders.drop_nulls("code"), deaths], how="diagonal").sort(
         "line", maintain_order=True
     )
 
 
 def _list_deaths(cells: pl.DataFrame, report: ReadReport) -> pl.DataFrame:
-    time = select_time("death")
+    time = pl.when(~is_placeholder_text(select_time("death"))).then(select_time("death"))
     report.count_rows(codes.UNDATED_DEATH_REMARK, cells.filter(time.is_null()), "death_date")
     return cells.select(
         "line",

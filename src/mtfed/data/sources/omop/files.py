@@ -21,25 +21,27 @@ _OTHER_TABLES = re.compile(r"observation_period|concept_(?:anc|class|rel|syn|met
 
 
 def list_table_files(directory: Path, tables: Sequence[str]) -> tuple[dict[str, list[Path]], list[Path]]:
-    """Return each table's files, and the other files whose name contains a table's.
-
-    A file or its directory has the table's name, with any schema before and any number after it.
-    """
+    """Return each table's files, and the other files whose name contains a table's."""
     names = re.compile("|".join(tables))
-    pattern = re.compile(rf"(?:.*\.|(?:omop|cdm)_)?({names.pattern}){_SHARD_SUFFIX}")
     files: dict[str, list[Path]] = {table: [] for table in tables}
     similar_paths = []
     for path in sorted(directory.rglob("*")):
         parts = [part.lower() for part in path.relative_to(directory).parts]
         if any(part.startswith((".", "_")) for part in parts) or not (path.is_file() and path.stat().st_size):
             continue
-        matches = (pattern.fullmatch(_SUFFIX.sub("", part)) for part in reversed(parts))
-        if (match := next(filter(None, matches), None)) and _SUFFIX.search(parts[-1]):
+        if (table := find_table_name(parts, tables)) and _SUFFIX.search(parts[-1]):
             _refuse_versioned_table(path, directory)
-            files[match[1]].append(path)
+            files[table].append(path)
         elif names.search(name := "/".join(parts)) and not _OTHER_TABLES.search(name):
             similar_paths.append(path)
     return files, similar_paths
+
+
+def find_table_name(parts: Sequence[str], tables: Sequence[str]) -> str | None:
+    """The last of a path's `parts` that names one of `tables` decides. It may add a schema and a number."""
+    pattern = re.compile(rf"(?:.*\.|(?:omop|cdm)_)?({'|'.join(tables)}){_SHARD_SUFFIX}")
+    matches = (pattern.fullmatch(_SUFFIX.sub("", part.lower())) for part in reversed(parts))
+    return next((match[1] for match in matches if match), None)
 
 
 def _refuse_versioned_table(path: Path, directory: Path) -> None:
@@ -80,10 +82,23 @@ def _select_cell(name: str, index: int | None) -> pl.Expr:
     if index is None:
         return pl.lit(None, pl.String)
     cell = pl.col(str(index))
-    if name.endswith(("_id", "_of_birth")):  # A column with missing integers is often written as floats.
+    if name == "person_id":  # A stored subject must keep its identifier.
         return drop_missing(cell).str.strip_suffix(".0")
+    if name.endswith(("_id", "_of_birth")):
+        return drop_missing(cell).map_batches(_normalize_integers, pl.String)
     is_result = (cell == "None") & (name == "value_as_string")
+    is_result |= cell.is_in(["Na", "NA", "na"]) & (name == "measurement_source_value")  # It is sodium.
     return pl.when(is_result).then(cell).otherwise(drop_missing(cell))
+
+
+def _normalize_integers(cells: pl.Series) -> pl.Series:
+    """A column of floats or decimals has cells such as 7.0, 7.0000000000, 0E-10 and 1e+05."""
+    if cells.cast(pl.Int64, strict=False).null_count() == cells.null_count():
+        return cells
+    text = pl.lit(cells).str.replace(r"^(-?\d+)\.0+$", "$1").str.strip_suffix(".0")
+    number = pl.when(text.str.contains(r"^-?\d(?:\.\d+)?[eE][-+]\d+$")).then(text).cast(pl.Float64)
+    integer = pl.when(number == number.round()).then(number).cast(pl.Int64, strict=False)
+    return pl.select(pl.coalesce(integer.cast(pl.String), text)).to_series()
 
 
 def parse_concept_ids(path: Path, cells: pl.Series) -> pl.Series:

@@ -5,18 +5,27 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.sources.omop.concepts import UNKNOWN_PREFIX, Vocabulary
-from mtfed.data.sources.standard.table import AFTER_START, AT_END
+from mtfed.data.sources.omop.concepts import CULTURE_NAME, UNKNOWN_PREFIX, Vocabulary
+from mtfed.data.sources.standard.table import AFTER_START, AT_END, CULTURE, LABORATORY, RESULT_KIND
 from mtfed.data.sources.time_columns import join_date
 from mtfed.data.store.facts import ENCOUNTER_ID, ENCOUNTER_RULE, RECORD_ID
 
 _BILLING_TYPES = [
     *(32810, 32812, 32821, 32823, 32824),  # Claims, billing records, and discharge records and summaries.
     *(*range(32844, 32847), *range(32853, 32856), *range(32859, 32862), *range(32871, 32874)),
-    *(*range(38000183, 38000245), *range(38000249, 38000275), 44786627, 44786629),  # Their earlier concepts.
+    *(*range(38000183, 38000245), *range(38000249, 38000275), 32019, 44786627, 44786629),  # Earlier concepts.
 ]
 _CHARTED_TYPES = [32819, 32822, 32833, 32840, 32856, 38000245]
 """Admission notes, chief complaints, orders, problem lists and laboratory results."""
+_LABORATORY_TYPES = ["32856", "44818702"]
+"""The current and the earlier concept of a laboratory result."""
+_SCREENING_NAME = r"(?i)\b(?:reflex|rflx|if indicated|urinalysis|ua)\b"
+"""Such a test only leads to a culture."""
+_PLACEHOLDER_YEAR = r"(?:000[01]|1753|1800|1899|190[014]|2999|9999)"
+_PLACEHOLDER_TIME = (
+    rf"^{_PLACEHOLDER_YEAR}-|^\d\d?[./-]\w+[./-]{_PLACEHOLDER_YEAR}\b"
+    r"|^(?:19[67]0-01-01|1969-12-31|0?1[./]0?1[./]19[67]0\b)"
+)
 _ADMISSION_DIAGNOSIS = "32890"
 _FINAL_DIAGNOSES = [
     "32896",
@@ -83,6 +92,7 @@ class RecordTable:
             pl.col("visit_occurrence_id").alias(ENCOUNTER_ID),
             self._select_rule(source_code).alias(ENCOUNTER_RULE),
             (f"{self.prefix}/" + pl.col(self.id_column)).alias(RECORD_ID),
+            self._select_result_kind(path, cells, vocabulary).alias(RESULT_KIND),
             subject_id="person_id",
             time=select_time(self.time_prefix),
             code=pl.coalesce(code, source_code, local_code),
@@ -90,6 +100,22 @@ class RecordTable:
         is_billed = source_code.str.contains(_BILLING_CODE) & (source_code != events["code"])
         billed = events.with_columns(code=source_code).filter(is_billed)
         return pl.concat([events, billed]).sort("line", maintain_order=True)
+
+    def _select_result_kind(self, path: Path, cells: pl.DataFrame, vocabulary: Vocabulary) -> pl.Expr:
+        is_culture = pl.lit(False)
+        if self.prefix == "measurement":
+            columns = ("measurement_concept_id", "measurement_source_concept_id")
+            concept_names = (vocabulary.find_concepts(path, cells[column])["answer"] for column in columns)
+            for names in (cells["measurement_source_value"], *concept_names):
+                texts = names.unique()
+                texts = texts.filter(texts.str.contains(CULTURE_NAME) & ~texts.str.contains(_SCREENING_NAME))
+                is_culture |= pl.lit(names).is_in(texts.implode())
+        return (
+            pl.when(is_culture)
+            .then(pl.lit(CULTURE))
+            .when(pl.col(f"{self.prefix}_type_concept_id").is_in(_LABORATORY_TYPES))
+            .then(pl.lit(LABORATORY))
+        )
 
     def _select_rule(self, source_code: pl.Series) -> pl.Expr:
         record_type = pl.col(f"{self.prefix}_type_concept_id").cast(pl.Int64, strict=False)
@@ -124,9 +150,15 @@ def list_time_columns(prefix: str) -> list[str]:
     return [f"{prefix}_{suffix}" for suffix in ("date", "datetime", "time")]
 
 
+def is_placeholder_text(time: pl.Expr) -> pl.Expr:
+    """Select the cells that databases write for an empty time, such as 1900-01-01."""
+    return time.str.contains(_PLACEHOLDER_TIME)
+
+
 def select_time(prefix: str) -> pl.Expr:
     """By convention, a `datetime` at midnight has no time of day. `measurement_time` may have one."""
     date, time, clock = map(pl.col, list_time_columns(prefix))
+    time = pl.when(~(is_placeholder_text(time) & ~is_placeholder_text(date)).fill_null(False)).then(time)
     has_clock = clock.is_not_null() & time.str.contains(r"^[^:]*(?:[T ]00:00(?::00(?:\.0+)?)?)?$").fill_null(
         True
     )

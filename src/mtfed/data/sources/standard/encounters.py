@@ -11,13 +11,16 @@ from mtfed.data.sources.standard.codes import (
     FATAL_DISCHARGE,
     HOSPITAL,
     OUTPATIENT,
+    UNDATED_DEATH,
+    UNDATED_DEATH_REMARK,
+    UNDATED_DEATH_TIME,
     WARD,
 )
 from mtfed.data.sources.standard.dispositions import CLAIM_CODES, DIED, ONGOING
 from mtfed.data.sources.standard.report import ReadReport
 from mtfed.data.sources.standard.table import RECORD_COLUMNS
 from mtfed.data.sources.time_columns import TimeParser, select_instant
-from mtfed.data.store.facts import ENCOUNTER_ID
+from mtfed.data.store.facts import ENCOUNTER_ID, RECORD_ID
 
 ENCOUNTER_SCHEMA = pl.Schema(
     {
@@ -72,7 +75,13 @@ def list_encounter_events(
         {name: codes[index] for name, codes in ENCOUNTER_CODES.items()} for index in (0, 1)
     )
     final_kind = pl.when(is_stay).then(pl.lit(HOSPITAL)).otherwise(kind)
+    undated = encounters.filter(kind == HOSPITAL, disposition=DIED, end="")
+    report.count_rows(UNDATED_DEATH_REMARK, undated, "start")
+    undated = undated.with_columns(
+        pl.when(False).then(pl.col(f"^{RECORD_ID}$")), end=pl.lit(UNDATED_DEATH_TIME)
+    )
     parts = (
+        (undated, pl.lit(UNDATED_DEATH), "end", None),
         (encounters, kind.replace_strict(start_code), "start", None),
         (ended.filter(is_stay), pl.lit(start_code[HOSPITAL]), "start", pl.col("end")),
         (ended, final_kind.replace_strict(end_code), "end", None),

@@ -16,7 +16,12 @@ EVENT_COLUMNS = (
 """The roles of the text cells of a frame. It may lack any but the first three."""
 RECORD_NUMBER = "record_number"
 """It counts the resources of a file, of which several may be in one line."""
-RECORD_COLUMNS = (ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS, RECORD_ID, RECORD_VERSION, RECORD_NUMBER)
+RESULT_KIND, LABORATORY, CULTURE = "result_kind", "laboratory", "culture"
+"""The column has one of the two values if the type or the source value of an OMOP row shows it."""
+RECORD_COLUMNS = (
+    *(ENCOUNTER_ID, ENCOUNTER_RULE, LINKED_IDS),
+    *(RECORD_ID, RECORD_VERSION, RECORD_NUMBER, RESULT_KIND),
+)
 """Further columns, which `mtfed.data.importing` reads. The `LINKED_IDS` of a panel are its members."""
 AT_END, AFTER_START = "at_end", "after_start"
 """A row with the first rule is known when its encounter ends. So is one with the second, unless it has a
