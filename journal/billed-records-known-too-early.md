@@ -27,8 +27,7 @@ overruled a missed export's correction. The journal now keeps the report. A urin
 **Cost.** Such records are features later than before, also a culture that was reported on its second day. Events have the column
 `linked_ids`, in the unreleased batch format 2.
 
-**Still open.** Other OMOP results count from the specimen's time, typically an hour early. No default fits both bedside and central
-laboratories. With times that are all in UTC and no `time_zone`, a date ends in UTC: the later reading would change the inputs of every
+**Still open.** Other OMOP results [got a delay later](omop-laboratory-results-known-too-early.md), which leaves a part of the leak. With times that are all in UTC and no `time_zone`, a date ends in UTC: the later reading would change the inputs of every
 approved version at such a site. Both are expected failures.
 
 **Tests.** `tests/data/test_standard_leaks.py`.

@@ -25,9 +25,7 @@ row that neither this vote nor a repeated row decides raises [the question](corr
 
 **Wrong guess.** Removing a withdrawn event could empty the directory, which then was unreadable. A subject keeps one retracted row.
 
-**Still open.** A row that a complete OMOP export omits equals one that an export of changes omits, so a deleted death stays:
-`test_a_death_that_a_complete_export_omits_is_removed` is an expected failure. Inferring completeness would delete rows when an ETL cuts
-its history. Merged patients stay two subjects. A billed row of 0.5.0 lacks its exported time, and so follows its encounter's end in either
+**Still open.** A row that a complete OMOP export omits stayed until [a later fix](omitted-rows-stayed.md). Merged patients stay two subjects. A billed row of 0.5.0 lacks its exported time, and so follows its encounter's end in either
 direction.
 
 **Cost.** See [the order of imports](order-of-imports.md).

@@ -13,7 +13,7 @@ table has a result time. Asking about every column of such a table was rejected:
 **Wrong guess.** `TAT` counted as a delay in a wide table too, where it is a coagulation test. An independent test found that.
 
 **Undone for outcomes.** The question also stopped a wide table whose outcome column holds a task's labels, which is already kept out of the features: 11 cases of
-`tests/data/test_leakage.py` failed. The import cannot know that before the labels arrive. Those names are removed again, and the bug is open.
+`tests/data/test_leakage.py` failed. The import cannot know that before the labels arrive. Those names are removed again, and [a later fix](outcome-columns-withheld.md) needs no question.
 
 **Cost.** A job with a turnaround time stops once. An outcome is still refused only if it is static and gives nearly all labels.
 

@@ -56,6 +56,13 @@ def test_a_factor_near_1_without_a_stated_unit_is_refused(tmp_path):
     ).size
 
 
+@mark_known_issue("twice the values of a code that varies much equal a sicker population")
+def test_a_factor_of_2_without_a_stated_unit_is_refused(tmp_path):
+    values = np.random.default_rng(0).normal(10, 4, len(SUBJECTS)).clip(1) * 2
+    events = [(subject, NOW, "X", values[subject]) for subject in SUBJECTS]
+    assert not load_first_code(tmp_path, events, [FeatureSpec(code="X", mean=10, std=4)]).size
+
+
 def import_rows(directory, rows):
     (path := directory / "events.csv").write_text(
         "\n".join(["subject_id,time,code,numeric_value,text_value", *rows, ""])

@@ -7,6 +7,7 @@ import pytest
 from mtfed.data.labels.derived.stays import Slot, resolve_stays
 from mtfed.protocol.errors import ConfigurationError
 from tests.data.test_task_definitions import ADMISSION, DEATH, DISCHARGE, derive_rows, read_template
+from tests.support.open_bugs import mark_open_bug
 
 FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
 DAY = 24
@@ -192,3 +193,9 @@ def test_a_death_after_a_readmission_is_not_that_of_the_previous_stay(
 ):
     events = [*list_boundaries((0, 72), *later_periods), (death_hour, DEATH)]
     assert derive_rows(tmp_path, read_template("mortality"), events) == [(0, 24, expected)]
+
+
+@mark_open_bug("in a table, it equals two stays with a repeated admission and a repeated discharge")
+def test_overlapping_stays_that_share_their_dates_are_one_stay(tmp_path):
+    events = list_boundaries((0, 0), (0, 5 * DAY), (2 * DAY, 5 * DAY))
+    assert derive_rows(tmp_path, read_template("length_of_stay"), events) == [(0, 24, 5)]

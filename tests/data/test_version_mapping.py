@@ -18,6 +18,7 @@ from mtfed.data.rules.version_mapping import (
 )
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
+from tests.support.open_bugs import mark_open_bug
 
 RATE = FeatureSpec(code="HR", mean=80, std=10)
 OLD = (RATE, FeatureSpec(code="LACTATE", mean=2, std=2, unit="mmol/L"))
@@ -226,3 +227,13 @@ def test_an_export_takes_no_conversion_that_may_be_another_schemas(exported, tex
     lines, exported_lines = create_lines(text), None if exported is None else create_lines(exported)
     pinned_lines = pin_directory_lines(OLD, CodeMapping.from_records(lines), exported_lines)
     assert read_value(OLD, apply_pinned_lines(lines, pinned_lines), "LACTATE", unit) == expected
+
+
+@mark_open_bug("the edit has the same files as a correction")
+@pytest.mark.parametrize(
+    ("factor", "site_mean"), [(1.25, 2.5), (9, 2), (9, None)], ids=["small_factor", "case_mix", "no_values"]
+)
+def test_a_factor_that_precedes_its_migration_changes_no_value(factor, site_mean):
+    current = SchemaMapping(OLD, create_lines(f"LACTATE,,LACTATE,{factor}"))
+    lines = select_accepted_lines(current, [SchemaMapping(OLD, [])], lambda _: site_mean)
+    assert read_value(OLD, lines, "LACTATE", None) == 4
