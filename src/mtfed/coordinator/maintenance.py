@@ -64,6 +64,7 @@ class Maintenance:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat_on_round_change(self._follower.follow_round))
             tasks.create_task(self._repeat_on_round_change(self._maintain_blobs))
+            tasks.create_task(self._repeat_on_round_change(self._repair.repair_optimizer_state))
             tasks.create_task(self._repeat_on_round_change(self._update_task_alerts))
             tasks.create_task(self._monitor_files())
             tasks.create_task(_repeat_job(self._repair.repair_lost_blobs, HOST_CHECK_SECONDS))

@@ -12,7 +12,7 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.retention import BlobRetention
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import RoundResult
 from mtfed.storage import records
@@ -110,6 +110,22 @@ class BlobRepair:
         elif result.plan_hash and self._retention.has_retained_payloads(result):
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs it.
                 await self._replicator.repair_blobs([records.get_plan_key(result)], verifies_hash=False)
+
+    async def repair_optimizer_state(self) -> None:
+        """Fetch a recent optimizer state if this replica's aggregation lags.
+
+        No commit replicates the state, and the latest can be recomputed only from a retained version's.
+        """
+        keys = await asyncio.to_thread(self._replicator.blobs.list_keys, BlobKind.OPTIMIZER)
+        stored_round = max((key.round_number for key in keys), default=0)
+        if stored_round >= self._view.round.latest.round_number - 1:
+            return
+        versions = await self._retention.list_recent_versions()
+        if len(versions) < 2 or stored_round >= versions[1].round_number:
+            return
+        # The leader may not have stored the latest state yet.
+        if key := records.get_optimizer_key(await self._history.get_manifest(versions[-2])):
+            await self._replicator.repair_blobs([key], verifies_hash=False, skips_undecided=True)
 
     async def repair_migration(self) -> None:
         """Fetch a pending migration whose push did not reach this replica."""
