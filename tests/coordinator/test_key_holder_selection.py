@@ -44,23 +44,23 @@ class Sites:
             self.keys[site_id] = Ed25519PrivateKey.generate()
             self.record_poll(site_id, rate=rate)
 
-    def record_poll(self, site_id, *, now=0, instance_id=1, rate=None):
+    def record_poll(self, site_id, *, now=0, instance_id=1, rate=None, handled_round=0):
         offer = KeyRing("test", site_id).create_offer(self.keys[site_id].sign)
         self.table.record_request(
             Caller(site_id=site_id, known_version=None, instance_id=instance_id),
             Phase.IDLE,
             create_context(now),
-            poll=PollRequest(handled_round=0, wait_seconds=0, key_offer=offer),
+            poll=PollRequest(handled_round=handled_round, wait_seconds=0, key_offer=offer),
             uplink_kilobits_per_second=rate,
         )
 
-    def select_holders(self, *, now=0, refusal_counts=None, regions=None, rare_sites=()):
+    def select_holders(self, *, now=0, refusal_counts=None, regions=None, rare_sites=(), last_round=1):
         site_keys = {site_id: key.public_key().public_bytes_raw() for site_id, key in self.keys.items()}
         return select_key_holders(
             "test",
             site_keys,
             self.table,
-            create_context(now),
+            dataclasses.replace(create_context(now), round_number=last_round),
             site_tasks={site_id: ["common", "rare"][: 1 + (site_id in rare_sites)] for site_id in site_keys},
             site_settings={
                 site_id: SiteSettings(region=region) for site_id, region in (regions or {}).items()
@@ -184,9 +184,48 @@ def test_a_key_that_its_site_may_have_deleted_is_not_named():
             previous_holders=previous_holders,
         )
 
+    assert select_holders(1) is not None
+    assert select_holders(2) is None  # Round 1 may have named these keys, and round 2 others.
+    for site_id in site_keys:
+        sites.record_poll(site_id, handled_round=1)
     assert (holders := select_holders(2)) is not None
     assert select_holders(3) is None
     assert select_holders(3, holders) == holders
+
+
+@pytest.mark.parametrize("received_poll_count", range(1, 5))
+def test_every_named_key_exists_whichever_polls_the_leader_has_missed(received_poll_count):
+    """Each site polls for round 1, which names it, after it, for round 2, which does not, and after it."""
+    sites = Sites(dict.fromkeys("abc"))
+    other_holders = Sites(dict.fromkeys("xyz")).select_holders()
+    key_rings = {site_id: KeyRing("test", site_id) for site_id in sites.keys}
+
+    def accept_terms(round_number, key_holders):
+        terms = MaskingTerms(
+            round_number=round_number, base_model_hash=hash_bytes(b""), key_holders=key_holders, segments={}
+        )
+        return [key_ring.accept_terms(terms) for key_ring in key_rings.values()]
+
+    def record_polls(round_number, handled_round):
+        for site_id, key_ring in key_rings.items():
+            offer = key_ring.create_offer(sites.keys[site_id].sign)
+            sites.table.record_request(
+                Caller(site_id=site_id, known_version=None, instance_id=1),
+                Phase.IDLE,
+                dataclasses.replace(create_context(0), round_number=round_number),
+                poll=PollRequest(handled_round=handled_round, wait_seconds=0, key_offer=offer),
+            )
+
+    for index, (round_number, handled_round) in enumerate([(1, 0), (1, 1), (2, 1), (2, 2)]):
+        if index < received_poll_count:
+            record_polls(round_number, handled_round)
+        if round_number > handled_round:
+            accept_terms(round_number, sites.select_holders() if round_number == 1 else other_holders)
+    if (holders := sites.select_holders(last_round=2)) is None:
+        assert received_poll_count == 1
+        record_polls(2, 2)
+        holders = sites.select_holders(last_round=2)
+    assert None not in accept_terms(3, holders)
 
 
 def test_a_heartbeat_at_a_replica_with_an_old_offer_does_not_bring_that_offer_back():

@@ -37,8 +37,8 @@ def select_key_holders(
     IDs, in which the sites of one region or hospital group are usually adjacent. Of two regions the larger
     gets two key holders, because its loss ends the encoder's quorum anyway.
 
-    A site deletes a key once one round has named it and the next has not. So an offer must be from the last
-    two rounds, or one of the `previous_holders`. A replica that was cut off has only older ones.
+    A site deletes a key once one round has named it and the next has not. So an offer must be recent, or one
+    of the `previous_holders`. A replica that was cut off has only older ones.
     """
     named_offers = [holder.offer for holder in previous_holders]
     site_indexes = {site_id: index for index, site_id in enumerate(sorted(site_keys))}
@@ -55,7 +55,7 @@ def select_key_holders(
     for process in table.list_processes(site_keys):
         if process.key_offer is None:
             continue
-        has_offer = process.offer_round >= context.round_number - 1 or process.key_offer in named_offers
+        has_offer = _has_recent_offer(process, context.round_number) or process.key_offer in named_offers
         if has_offer and is_running(process, context):
             is_behind = process.phase is Phase.CATCHING_UP or process.phase.is_blocked
             # One refusal is usually a restart, which is no reason to give another region two key holders.
@@ -93,6 +93,12 @@ def select_key_holders(
             if len(holders) == KEY_HOLDER_COUNT:
                 return holders[0], holders[1], holders[2]
     return None
+
+
+def _has_recent_offer(process: ProcessRecord, last_round: int) -> bool:
+    """Whether no round before `last_round` can have named the offer. A site replaces a key that is named."""
+    follows_terms = min(process.offer_round, process.handled_round) >= last_round - 1
+    return process.offer_round >= last_round or follows_terms
 
 
 def _classify_rate(kilobits_per_second: float, scale: int) -> int:
