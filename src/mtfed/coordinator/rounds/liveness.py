@@ -58,6 +58,8 @@ class Backoff(Struct, frozen=True, kw_only=True, array_like=True):
     ends_at: float = -math.inf
     overrun_seconds: float = math.inf
     """If that miss did not count: for how much of its round the site still worked on an earlier one."""
+    is_slow: bool = False
+    """Whether a round was sealed while the site worked, and no finishing round has timed out on it since."""
 
 
 class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):

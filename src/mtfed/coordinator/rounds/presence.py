@@ -35,9 +35,14 @@ _MAXIMUM_BACKOFF_SECONDS = 3600.0
 """A repaired site is awaited again after this time, or after the first multiple of the wait if longer."""
 
 
+def can_deliver(process: ProcessRecord, context: RoundContext) -> bool:
+    """Whether a running `process` may still send the open round an update, even if it is not ready."""
+    return not _has_answered(process, context) and process.phase is not Phase.STALLED
+
+
 def is_working(process: ProcessRecord, context: RoundContext, *, cutoff_time: float) -> bool:
     """Whether a running `process` owes the open round an update. It must have been ready by `cutoff_time`."""
-    if _has_answered(process, context) or process.phase is Phase.STALLED:
+    if not can_deliver(process, context):
         return False
     if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
         return True

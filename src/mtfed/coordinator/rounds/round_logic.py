@@ -13,6 +13,8 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from mtfed.coordinator.cluster.schedule import get_seconds_remaining
 from mtfed.coordinator.rounds import presence
 from mtfed.coordinator.rounds.key_holders import compute_answer_timeout, needs_answers
@@ -221,21 +223,25 @@ class RoundMachine:
         is_past_limit = age_seconds >= presence.get_longest_round_seconds(
             context, deadline_seconds=deadline_seconds
         )
+        has_timed_out = is_past_deadline and self._pace.awaits_slow_sites
         for site_id, seconds in self._wait_seconds.items():
             is_slow = self._is_slow(site_id, context) and self._pace.is_always_slow(site_id)
             is_slow |= is_past_limit and site_id in self._downloading_sites
-            if backoff := presence.compute_backoff(
+            backoff = presence.compute_backoff(
                 self._table,
                 site_id,
                 context,
                 wait_seconds=seconds,
                 is_slow=is_slow,
                 is_past_deadline=is_past_deadline,
-            ):
-                backoffs[site_id] = backoff
+            )
+            previous = self._table.get_backoff(site_id)
+            if has_timed_out and previous.is_slow and backoff is None:  # A catch-up starts no backoff.
+                backoff = replace(previous, missed_round=context.round_number)
+            if backoff:
+                was_working = previous.is_slow or self._can_deliver(site_id, context)
+                backoffs[site_id] = replace(backoff, is_slow=was_working and not has_timed_out)
         self._history.slow_round_counts.update(self._slow_sites)
-        for site_id in backoffs if is_past_deadline and self._pace.awaits_slow_sites else ():
-            del self._history.slow_round_counts[site_id]  # No later round overrides this backoff.
         self._slow_sites = set()  # The seal's write can fail, and the decision is then repeated.
         return Seal(backoffs=backoffs, seconds_since_last_receipt=elapsed_seconds)
 
@@ -263,13 +269,22 @@ class RoundMachine:
                 return False
         if table.is_reconnecting(site_id, context):
             return True
-        has_backoff = table.get_backoff(site_id).ends_at > cutoff_time
-        has_backoff &= not (self._pace.awaits_slow_sites and self._pace.is_always_slow(site_id))
-        if has_backoff or self._is_too_slow(site_id, context):
+        backoff = table.get_backoff(site_id)
+        if backoff.is_slow and self._pace.awaits_slow_sites:  # It is behind because rounds have left it out.
+            return self._can_deliver(site_id, context)
+        if backoff.ends_at > cutoff_time or self._is_too_slow(site_id, context):
             return False
         return any(
             is_running(process, context) and presence.is_working(process, context, cutoff_time=cutoff_time)
             for process in processes
+        )
+
+    def _can_deliver(self, site_id: str, context: RoundContext) -> bool:
+        return any(
+            is_running(process, context)
+            and presence.can_deliver(process, context)
+            and (self._is_starved(site_id) or not self._is_absent(process, context))
+            for process in self._table.list_processes([site_id])
         )
 
     def _is_absent(self, process: ProcessRecord, context: RoundContext) -> bool:
