@@ -248,6 +248,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A head whose cycle was deferred raised no alert](deferred-cycle-without-alert.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
 - [A replica stayed ready after its blobs were deleted](deleted-blobs-unnoticed.md)
+- [A round named keys that their sites had deleted](deleted-key-named.md)
 - [Held-out subjects of a Delta Lake table were trained on](delta-split-partitions.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
 - [A derived schema took the diagnosis 428.0 for a measurement](diagnosis-taken-for-a-measurement.md)
@@ -293,6 +294,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [A FHIR version with only a versionId lost to a stored lastUpdated](fhir-version-kinds.md)
+- [Finishing rounds left out a slow site after a failover or during its catch-up](finishing-forgot-a-slow-site.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
 - [A first unit let a new mean and std into the served model](first-unit-hid-a-rescaling.md)
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
@@ -394,6 +396,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`serve` read a patient otherwise than `import` and `predict`](one-reader-of-patients.md)
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
+- [The optimizer state was only on the leader](optimizer-state-on-one-replica.md)
 - [The order of imports decided which version survived](order-of-imports.md)
 - [An outcome column and a turnaround time were known at the row's time](outcome-columns-and-turnaround-times.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
@@ -427,6 +430,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A transient read error deleted an intact blob](read-error-deleted-blob.md)
 - [A replica that could not store blobs was ready](ready-had-two-definitions.md)
 - [A replica was ready without all of its blobs](ready-without-all-blobs.md)
+- [Recorded weaknesses that stay](recorded-limits.md)
 - [`recover` dropped intact versions](recover-dropped-intact-versions.md)
 - [`recover` ignored the log beside a corrupt database](recover-ignored-an-intact-log.md)
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
