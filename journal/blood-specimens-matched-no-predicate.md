@@ -6,6 +6,6 @@
 
 **Cause.** The whole text had to consist of listed words.
 
-**Fix.** After blood, serum or plasma, any text may follow, unless it names a product or another fluid.
+**Fix.** After blood, serum or plasma, listed words of the collection may follow. Allowing any text took `Blood-tinged sputum` for blood, as an independent test found.
 
 **Test.** `test_a_predicate_matches_only_the_specimens_of_the_patients_blood`.

@@ -6,7 +6,7 @@
 
 **Cause.** An export of only changes omits rows too, and nothing stated which kind a site has.
 
-**Fix.** One stored question, `--omitted-rows`. It is asked only if the export has the patient's own row, repeats most stored rows, and omits a death or a row within its period.
+**Fix.** One stored question, `--omitted-rows`. It is asked only if the export has the patient's own row, repeats most stored rows, and omits a row within its period.
 With `remove`, one marker for each subject lists the complete tables, and the journal keeps it. A missed export therefore cannot bring a deleted row back.
 The rows are removed before the merge, so a row that is wrongly taken for omitted is added again from the export.
 
@@ -16,7 +16,7 @@ The rows are removed before the merge, so a row that is wrongly taken for omitte
 | Obeying the stored answer without a guard | One cut file, or one export of changes, would delete nearly everything |
 | Journaling the omitted rows' keys | A row that only a missed export adds would stay |
 
-**Wrong guess.** A first import wrote no markers, because nothing was stored. An older export that followed then kept its deleted rows.
+**Wrong guesses.** The period first began at the earliest event, so one long visit made an export of the last week ask. An independent test found that. A first import wrote no markers, because nothing was stored. An older export that followed then kept its deleted rows.
 
 **Cost.** Appending the OMOP sample of MIMIC-IV again took 12.9 s of CPU for 12.4 s, and with `remove` 13.2 s and 10% more memory, in one run each. A nightly job stops once. The batch record of the unreleased format 2 has the answer.
 

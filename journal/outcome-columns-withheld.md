@@ -13,7 +13,7 @@ raises the question that `los` does, because it may be the hours so far.
 | A status that excludes the rows | Definitions would lose them |
 | A proposal in the rules | It does not apply under a privacy budget, and it would change the answers of `serve` |
 
-**Wrong guess.** The survey took that time for the event's own, and proposed a static column as timed, which `at_start` could not undo.
+**Wrong guesses.** A name without its word breaks made `temperature_admission` a readmission, as an independent test found. The survey took that time for the event's own, and proposed a static column as timed, which `at_start` could not undo.
 
 **Cost.** A predictor with such a name, as `readmitted` may be, is missing in new rows until it is stated. An outcome under another name, or in a long table without a time, still leaks.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Every table preferred its `datetime` to its date, and the reader then dropped the event as a placeholder.
 
-**Fix.** Such a `datetime` yields to the date, also that of a birth. A row of `death` with only placeholders is an undated death. In `person`, a placeholder means no death.
+**Fix.** Such a `datetime` yields to the date, also that of a birth. An end of 9999-12-31 does not: a first version discharged such open visits. A row of `death` with only placeholders is an undated death. In `person`, a placeholder means no death.
 
 **Test.** `test_a_death_with_a_placeholder_time_is_no_survival`.

@@ -76,7 +76,16 @@ def test_a_regular_expression_counts_a_text_result_once(tmp_path):
     ("specimen", "expected"),
     [
         *((name, True) for name in ("Venous blood specimen", "Blood - Central Line", "Plasma (EDTA)")),
-        *((name, False) for name in ("Cord blood", "Blood product", "Bloody fluid", "Peripheral nerve")),
+        *(
+            (name, False)
+            for name in (
+                "Cord blood",
+                "Blood product",
+                "Blood-tinged sputum",
+                "Plasma (Seminal)",
+                "Peripheral nerve",
+            )
+        ),
     ],
 )
 def test_a_predicate_matches_only_the_specimens_of_the_patients_blood(tmp_path, specimen, expected):

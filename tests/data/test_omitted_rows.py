@@ -115,8 +115,9 @@ def test_a_result_without_a_stored_delay_is_removed_after_it_has_got_one(append_
 
 
 def test_an_export_of_the_last_days_needs_no_answer(append_export):
-    append_export({"person": PERSONS, "measurement": RESULTS[:20]})
-    assert len(append_export({"person": PERSONS, "measurement": RESULTS[5:]})) == 4 + len(RESULTS)
+    tables = {"person": PERSONS, "visit_occurrence": [create_visit()]}
+    append_export(tables | {"measurement": RESULTS[:20]})
+    assert len(append_export(tables | {"measurement": RESULTS[5:]})) == 6 + len(RESULTS)
 
 
 def test_a_complete_omop_export_removes_no_row_of_a_table(append_export, tmp_path):

@@ -210,3 +210,9 @@ def test_follow_up_ends_with_the_observation_period(target):
     tables = {"observation_period": [{"person_id": 1} | dates], "measurement": [LAST_RESULT]}
     target.import_omop(visit_occurrence=[create_visit()], **tables)
     assert target.derive_values("readmission", "float_value") == [5]
+
+
+def test_a_visit_that_ends_at_a_maximum_time_is_open_whatever_its_date(target):
+    visit = create_visit(visit_end_date=str(DISCHARGE.date()), visit_end_datetime="9999-12-31 00:00:00")
+    target.import_omop(visit_occurrence=[visit])
+    assert not target.read_stored_rows("HOSPITAL_DISCHARGE")

@@ -307,7 +307,7 @@ def test_the_assumed_time_of_a_culture_is_no_prediction_time(target):
 def test_a_final_result_is_not_known_at_its_preliminary_report(target, exports):
     resources = [
         create_observation(valueString="No growth", status="preliminary"),
-        create_report(["Observation/result"], COLLECTION + DAY),
+        create_report(["Observation/result"], COLLECTION + DAY) | {"status": "preliminary"},
         create_observation(valueString="E. coli"),
         create_report(["Observation/result"], DISCHARGE),
     ]
@@ -353,3 +353,31 @@ def test_a_correction_is_not_known_before_the_export_that_lacked_it(target):
     target.import_text(f"{header}1,{COLLECTION},K,4,final\n{later_row}")
     target.import_text(f"{header}1,{COLLECTION},K,7,corrected\n{later_row}", "--append")
     assert min(time for _, time, _, value in list_events(target.directory, "K") if value == 7) >= DISCHARGE
+
+
+@pytest.mark.parametrize("is_one_export", [False, True])
+def test_a_summary_does_not_delay_the_result_of_a_final_report(target, is_one_export):
+    first = [
+        create_observation(valueQuantity={"value": 1}),
+        create_report(["Observation/result"], COLLECTION + HOUR),
+    ]
+    summary = [create_report(["Observation/result"], DISCHARGE) | {"id": "summary"}]
+    for resources in [first + summary] if is_one_export else [first, summary]:
+        target.import_fhir(*resources)
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION + HOUR]
+
+
+def test_an_outcomes_name_does_not_span_the_words_of_a_column(target):
+    names = ["temperature_admission", "preadmission_creatinine", "GradeAtHour6", "MEDS_DEATH"]
+    target.import_text(f"subject_id,time,{','.join(names)}\n1,{COLLECTION},37,1,2,1\n", "--wide")
+    assert target.list_known_times(None) == [COLLECTION] * len(names)
+
+
+def test_a_charted_copy_that_an_earlier_release_stored_is_not_added_again(target, monkeypatch):
+    cells = {"measurement_concept_id": 0, "measurement_source_value": "HCG"}
+    results = [create_measurement(measurement_type_concept_id=kind, **cells) for kind in (32856, 32817)]
+    with monkeypatch.context() as patch:  # Release 0.5.0 stored no delay.
+        patch.setattr(result_times, "delay_results", lambda rows: rows)
+        target.import_omop(measurement=results)
+    target.import_omop(measurement=[*results, create_measurement(person_id=2)])
+    assert len(target.read_stored_rows("MEASUREMENT//HCG")) == 2

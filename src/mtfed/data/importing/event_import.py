@@ -165,7 +165,7 @@ class EventImporter:
         kept, moved_indexes, rows = encounters.apply_encounter_times(kept, removed, rows, history)
         if reports.height or history.batch.source_format == "omop":
             kept, delayed_indexes = (
-                result_times.delay_reported_results(kept, reports)
+                result_times.delay_reported_results(kept, reports, history)
                 if reports.height
                 else result_times.delay_stored_results(kept, rows)
             )

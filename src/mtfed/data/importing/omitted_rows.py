@@ -61,8 +61,11 @@ class OmittedRows:
         omitted = self._omitted.remove(pl.col("stored_index").is_in(replaced_indexes.implode()))
         if not omitted.height:
             return
-        start_time = self._rows.remove(_IS_PERSON)["time"].min()
-        omitted = omitted.filter(_IS_DEATH | (pl.col("time") >= pl.lit(start_time)))
+        # The period is that of the most common code, because a long visit begins before it.
+        counts = self._rows.remove(_IS_PERSON).group_by("code").agg(pl.len(), pl.min("time"))
+        start_time = counts.filter(pl.col("len") == pl.col("len").max())["time"].max()
+        if start_time is not None:
+            omitted = omitted.filter(pl.col("start_time") >= start_time)
         if omitted.height:
             row = omitted.sort(~_IS_DEATH, "stored_index").head(1)
             raise DataError(
@@ -121,7 +124,8 @@ def _compare_rows(
         .then(has_key(new, "series"))
         .otherwise(has_key(new, "event") | has_key(changed, "slot"))
     )
-    return old.with_columns(is_omitted=~(is_exported | _IS_PERSON)).drop(list(keys))
+    start_time = pl.when(pl.col("record").is_null()).then("time").otherwise(pl.min("time").over("record"))
+    return old.with_columns(is_omitted=~(is_exported | _IS_PERSON), start_time=start_time).drop(list(keys))
 
 
 def _add_tables(rows: pl.DataFrame, history: ImportHistory) -> pl.DataFrame:

@@ -5,6 +5,7 @@ from datetime import timedelta
 import polars as pl
 
 from mtfed.data.importing.encounters import HAS_TIME_OF_DAY
+from mtfed.data.importing.history import ImportHistory
 from mtfed.data.sources.omop.common_concepts import LABORATORY_CONCEPTS
 from mtfed.data.sources.standard.table import CULTURE, LABORATORY, REPORT_CODE, RESULT_KIND
 from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, select_period_end
@@ -35,28 +36,32 @@ _HAS_RESULT = pl.any_horizontal(pl.col("numeric_value", "text_value").is_not_nul
 _ORIGIN_COLUMNS = ("batch", "source_index", "source_line")
 _KEY = ["subject_id", "result_id"]
 _KNOWN_COLUMNS = ("known_time", "known_time_kind", "known_utc_offset_seconds")
+_REPORT_COLUMNS = (*_KNOWN_COLUMNS, "has_issue_time")
 
 
 def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
-    """A FHIR result is known when its last report is issued, or else its panel.
+    """A FHIR result is known when its first final report is issued, or a later amendment, or else its panel.
 
     A row with `REPORT_CODE` remains for each such result that the export lacks.
     """
-    rows = rows.with_columns(has_issue_time=pl.when(pl.col("known_time").is_not_null()).then(True))
+    is_final = (pl.col("code") != REPORT_CODE) | pl.col("status").is_null()
+    rows = rows.with_columns(has_issue_time=pl.when(pl.col("known_time").is_not_null(), is_final).then(True))
     panels = rows.drop_nulls(LINKED_IDS).filter(pl.col("result_id").str.starts_with("Observation/"))
     reports = rows.filter(code=REPORT_CODE)
     if not (reports.height or panels.height):
         return rows
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
+    first_final_time = KNOWN_END_TIME.filter(is_final).min().over(_KEY)
+    reports = reports.remove(is_final, first_final_time < KNOWN_END_TIME)
     # A panel's own time precedes that of its report here.
     own_times = panels.drop_nulls("known_time").sort(KNOWN_END_TIME, descending=True)
     times = pl.concat([own_times, reports.sort(KNOWN_END_TIME, descending=True)]).select(
-        *_KEY, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS
+        *_KEY, *_REPORT_COLUMNS, *_ORIGIN_COLUMNS
     )
     added = times = times.unique(_KEY, keep="first")
     while added.height:  # A member may be a panel.
         added = members.join(added, _KEY).select(
-            "subject_id", *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS, result_id="member_id"
+            "subject_id", *_REPORT_COLUMNS, *_ORIGIN_COLUMNS, result_id="member_id"
         )
         added = added.join(times, _KEY, "anti").sort(KNOWN_END_TIME).unique(_KEY, keep="last")
         times = pl.concat([times, added], how="diagonal")
@@ -67,7 +72,7 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     rows = rows.join(times, _KEY, "left", maintain_order="left")
     has_time = pl.col("known_time").is_not_null()
     rows = rows.with_columns(
-        pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _KNOWN_COLUMNS
+        pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _REPORT_COLUMNS
     ).drop("^.*_right$")
     return pl.concat([rows, others], how="diagonal_relaxed")
 
@@ -77,7 +82,7 @@ def repeat_reported_results(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.Data
     if not (reports := rows.filter(code=REPORT_CODE)).height:
         return rows
     undated = stored.join(reports, _KEY, "semi").filter(pl.col("known_time").count().over(_KEY) == 0)
-    names = (*_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
+    names = (*_REPORT_COLUMNS, *_ORIGIN_COLUMNS)
     results = (
         undated.drop(*names, VERSIONS_COLUMN, strict=False)
         .join(reports.select(*_KEY, *names), _KEY, maintain_order="left")
@@ -86,15 +91,19 @@ def repeat_reported_results(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.Data
     return pl.concat([rows.remove(code=REPORT_CODE), results], how="diagonal_relaxed")
 
 
-def delay_reported_results(stored: pl.DataFrame, reports: pl.DataFrame) -> tuple[pl.DataFrame, pl.Series]:
+def delay_reported_results(
+    stored: pl.DataFrame, reports: pl.DataFrame, history: ImportHistory
+) -> tuple[pl.DataFrame, pl.Series]:
     """Move the `stored` results that have the time of an earlier report, which has dated them.
 
     The earlier report may have had another version of the result.
     """
-    times = reports.select(*_KEY, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS, report_time=KNOWN_END_TIME)
+    # Release 0.5.0 did not store where a time came from.
+    numbers = [batch.number for batch in history.batches if batch.format_version == 1]
+    times = reports.select(*_KEY, *_REPORT_COLUMNS, *_ORIGIN_COLUMNS, report_time=KNOWN_END_TIME)
     changes = (
         stored.join(times, _KEY, "semi")
-        .filter(pl.col("has_issue_time").is_null())
+        .filter(pl.col("has_issue_time").is_null(), ~pl.col("batch").is_in(numbers))
         .select("stored_index", *_KEY, stored_time=KNOWN_END_TIME)
         .join(times, _KEY)
         .filter(pl.col("stored_time") < pl.col("report_time"))
@@ -130,17 +139,20 @@ def delay_stored_results(stored: pl.DataFrame, rows: pl.DataFrame) -> tuple[pl.D
     )
     has_delayed_code = pl.col("code").is_in(rows.filter(is_delayed, _HAS_RESULT)["code"].unique().implode())
     candidates = stored.filter(~is_delayed, has_delayed_code).select("stored_index", *key)
-    # Of two equal rows, the one without a delay decides.
-    equal = (
-        rows.select(*key, *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
-        .join(candidates, key, nulls_equal=True)
-        .sort("known_time")
+    candidates = candidates.with_columns(rank=pl.int_range(pl.len()).over(key))
+    rows = (
+        rows.filter(has_delayed_code)
+        .drop("stored_index", strict=False)
+        .join(candidates, key, "semi", nulls_equal=True)
     )
-    return _update_known_times(stored, equal.unique("stored_index", keep="first").filter(is_delayed))
+    # An equal row of another type has no delay, and keeps one stored row without it.
+    delayed = rows.with_columns(undelayed_count=(~is_delayed).sum().over(key)).filter(is_delayed).unique(key)
+    changes = candidates.join(delayed, key, nulls_equal=True)
+    return _update_known_times(stored, changes.filter(pl.col("rank") >= pl.col("undelayed_count")))
 
 
 def _update_known_times(stored: pl.DataFrame, changes: pl.DataFrame) -> tuple[pl.DataFrame, pl.Series]:
     """Return `stored`, and the `stored_index` of each row that has changed."""
-    changes = changes.select("stored_index", *_KNOWN_COLUMNS, *_ORIGIN_COLUMNS)
+    changes = changes.select("stored_index", *_REPORT_COLUMNS, *_ORIGIN_COLUMNS)
     updated = stored.update(changes, on="stored_index", include_nulls=True) if changes.height else stored
     return updated, changes["stored_index"]

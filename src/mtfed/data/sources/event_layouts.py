@@ -21,10 +21,12 @@ _UNSET_PATTERN = (
     r"|^(?:1970|2099|2[1-8]\d\d)-(?:01-01|12-31)|^\d\d[./]\d\d[./](?:9999|2999|2099|1900)"
 )
 """Zero, and the placeholder dates of a column such as `deleted_at`."""
+_WORD_BREAK = re.compile(r"(?<=[a-z])(?=[A-Z])|[\W\d_]+")
 _OUTCOME_NAME = re.compile(
-    r"^(?:is|has|was|patient|pt|in)?(?:hosp(?:ital)?|icu)?(?:died|dead(?!space)|deceased|alive|surviv)"
-    r"|(?<!meds)death|mortality|outcome|readmi|死亡|转归"
+    r"^(?:is|has|was|patient|pt|in)? ?(?:hosp(?:ital)?|icu)? ?(?:died|dead(?! ?space)|deceased|alive|surviv)"
+    r"|(?<!meds )death|mortality|outcome|\b(?:is|d|days?|icu)?re ?admi|死亡|转归"
 )
+"""It takes the words of a name, because `temperature_admission` is no readmission."""
 _PREDICTOR_NAME = re.compile(r"prior|prev|past|history|hx|family|risk|score|predict|既往|评分")
 """Such as `prior_readmissions` and `mortality_score`."""
 _BOUNDS = r"^(?:[<>]=?|[≤≥])$"
@@ -112,7 +114,7 @@ class EventLayout:
         return {
             self._table.header[index]: self.get_code(index)
             for index in ([] if self.has_end else indexes)
-            if _OUTCOME_NAME.search(key := normalize_column_name(self.get_code(index)))
+            if _OUTCOME_NAME.search(key := _WORD_BREAK.sub(" ", self.get_code(index)).strip().lower())
             and not _PREDICTOR_NAME.search(key)
         }
 

@@ -55,7 +55,7 @@ HAS_STABLE_ID, IS_TABLE_COMPLETE = "has_stable_id", "is_table_complete"
 SOURCE_FACTS = pl.Schema(
     {
         "has_end_time": pl.Boolean(),  # `known_time` may be the row's end.
-        "has_issue_time": pl.Boolean(),  # `known_time` is a FHIR resource's own, and not its report's.
+        "has_issue_time": pl.Boolean(),  # `known_time` is a FHIR resource's own, or its final report's.
         "has_retraction_column": pl.Boolean(),  # A null `status` states that the row is not retracted.
         ENCOUNTER_ID: pl.String(),
         ENCOUNTER_RULE: pl.String(),

@@ -10,9 +10,10 @@ from mtfed.data.rules.result_words import UNAMBIGUOUS_WORDS, select_word_class, 
 _KEY = ("code", "modifier", "suffix")
 _BLOOD_SPECIMEN = re.compile(
     r"(?i)(?:arterial|venous|capillary|mixed|central|peripheral|whole|blood|serum|plasma|[动静]脉血|\W)+"
-    r"(?:(?<=blood|serum|lasma)\W(?!.*(?:product|bag|unit|donor|cord|urine|stool|fluid)).*)?"
+    r"(?:(?<=blood|serum|lasma)\W(?:specimen|sample|culture|bottle|(?:an)?aerobic|central|peripheral|venous"
+    r"|arterial|line|catheter|port|picc|venipuncture|draw|arm|hand|left|right|edta|heparin|citrate|\W)*)?"
 )
-"""After the name, a text such as `specimen` or `Central Line` only describes the collection."""
+"""The words of the second part only describe the collection."""
 
 
 class Kind(NamedTuple):

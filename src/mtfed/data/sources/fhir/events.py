@@ -190,9 +190,13 @@ def format_linked_ids(resource: object) -> str | None:
 
 
 def iterate_report_events(report: resources.DiagnosticReport) -> Iterator[Event]:
+    """Any report but a final one may be followed by another version of its results, or bring one."""
+    status = "" if report.status == "final" else "preliminary"
     for reference in report.result if report.issued else ():
         if result_id := get_target_id(reference, "Observation"):
-            yield Event(REPORT_CODE, report.issued, report.issued, result_id=f"Observation/{result_id}")
+            yield Event(
+                REPORT_CODE, report.issued, report.issued, status, result_id=f"Observation/{result_id}"
+            )
 
 
 def iterate_condition_events(condition: resources.Condition) -> Iterator[Event]:

@@ -21,11 +21,12 @@ _LABORATORY_TYPES = ["32856", "44818702"]
 """The current and the earlier concept of a laboratory result."""
 _SCREENING_NAME = r"(?i)\b(?:reflex|rflx|if indicated|urinalysis|ua)\b"
 """Such a test only leads to a culture."""
-_PLACEHOLDER_YEAR = r"(?:000[01]|1753|1800|1899|190[014]|2999|9999)"
-_PLACEHOLDER_TIME = (
-    rf"^{_PLACEHOLDER_YEAR}-|^\d\d?[./-]\w+[./-]{_PLACEHOLDER_YEAR}\b"
-    r"|^(?:19[67]0-01-01|1969-12-31|0?1[./]0?1[./]19[67]0\b)"
+_BEFORE_YEAR = r"^\D*(?:\d\d?\D+){0,2}"
+_PAST_PLACEHOLDER = (
+    rf"{_BEFORE_YEAR}(?:000[01]|1753|1800|1899|190[014])(?:\b|0101)"
+    r"|^(?:19[67]0[-/.]0?1[-/.]0?1|1969-12-31|0?1[-/.]0?1[-/.]19[67]0)(?:\D|$)"
 )
+_FUTURE_PLACEHOLDER = rf"{_BEFORE_YEAR}[29]999(?:\b|1231)"
 _ADMISSION_DIAGNOSIS = "32890"
 _FINAL_DIAGNOSES = [
     "32896",
@@ -152,13 +153,15 @@ def list_time_columns(prefix: str) -> list[str]:
 
 def is_placeholder_text(time: pl.Expr) -> pl.Expr:
     """Select the cells that databases write for an empty time, such as 1900-01-01."""
-    return time.str.contains(_PLACEHOLDER_TIME)
+    return time.str.contains(f"{_PAST_PLACEHOLDER}|{_FUTURE_PLACEHOLDER}")
 
 
 def select_time(prefix: str) -> pl.Expr:
     """By convention, a `datetime` at midnight has no time of day. `measurement_time` may have one."""
     date, time, clock = map(pl.col, list_time_columns(prefix))
-    time = pl.when(~(is_placeholder_text(time) & ~is_placeholder_text(date)).fill_null(False)).then(time)
+    # An end in the future marks an open visit, whose required date is filled with another.
+    is_empty = time.str.contains(_PAST_PLACEHOLDER) if prefix.endswith("_end") else is_placeholder_text(time)
+    time = pl.when(~(is_empty & ~is_placeholder_text(date)).fill_null(False)).then(time)
     has_clock = clock.is_not_null() & time.str.contains(r"^[^:]*(?:[T ]00:00(?::00(?:\.0+)?)?)?$").fill_null(
         True
     )
