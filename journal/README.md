@@ -178,6 +178,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
 - [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
 - [Billed diagnoses and late results of OMOP and FHIR were known too early](billed-records-known-too-early.md)
+- [Ordinary names of blood specimens matched no predicate](blood-specimens-matched-no-predicate.md)
 - [`>999` beside the number 999 was a sentinel](bound-beside-its-number.md)
 - [`>999` was dropped as a sentinel](bound-taken-for-a-sentinel.md)
 - [Under a budget, another tool's 1 beside `None` was dropped](budget-dropped-a-scale-value.md)
@@ -220,6 +221,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
 - [Corrected data started no cycle (partly open)](corrected-data-started-no-cycle.md)
+- [A corrected FHIR Medication kept its first code](corrected-medication-kept-its-code.md)
 - [A corrected OMOP or FHIR record kept its old events](corrected-records.md)
 - [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
@@ -233,6 +235,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
 - [A crashed site was taken for a slow one](crash-taken-for-a-slow-site.md)
 - [The limit of weak tasks could not tell signal from memorization](cross-validated-evidence.md)
+- [`predict` scored a patient 5 days in the future after a culture](culture-delay-as-prediction-time.md)
+- [An OMOP culture of an unlisted concept was known at its specimen time](culture-of-another-concept.md)
 - [A cycle ran without the sites that were still downloading](cycle-without-a-downloading-site.md)
 - [A daily code at 00:00 UTC leaked its task's labels](daily-label-code-in-utc.md)
 - [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
@@ -244,6 +248,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
 - [A date ended in UTC although the offset was stated](day-ended-in-utc.md)
 - [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
+- [A death after a readmission was also the previous stay's](death-after-a-readmission.md)
+- [OMOP concepts of a decimal type were ignored](decimal-concepts-ignored.md)
 - [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
 - [A head whose cycle was deferred raised no alert](deferred-cycle-without-alert.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
@@ -292,8 +298,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [Correct sites were told that their labels are wrong](false-label-alarms.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
+- [A fatal stay without an end was "in hospital"](fatal-stay-without-an-end.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [A FHIR version with only a versionId lost to a stored lastUpdated](fhir-version-kinds.md)
+- [The filler 9999999 made a patient septic](filler-in-a-definition.md)
+- [A final FHIR result was known at its preliminary report](final-result-at-preliminary-report.md)
 - [Finishing rounds left out a slow site after a failover or during its catch-up](finishing-forgot-a-slow-site.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
 - [A first unit let a new mean and std into the served model](first-unit-hid-a-rescaling.md)
@@ -391,14 +400,18 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Sites without a report added no share of the noise](noise-of-sites-without-a-report.md)
 - [Noise in the embeddings' norm replaced a head by its training head](noisy-embedding-norm.md)
 - [An older export undid the correction of 250.1 to 250.10](older-export-undid-a-trailing-zero.md)
+- [A row that a complete export omitted stayed stored, also a death](omitted-rows-stayed.md)
+- [An OMOP laboratory result was known when its specimen was taken](omop-laboratory-results-known-too-early.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
 - [`serve` read a patient otherwise than `import` and `predict`](one-reader-of-patients.md)
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
+- [Import bugs that stay open, and why](open-import-bugs.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
 - [The optimizer state was only on the leader](optimizer-state-on-one-replica.md)
 - [The order of imports decided which version survived](order-of-imports.md)
 - [An outcome column and a turnaround time were known at the row's time](outcome-columns-and-turnaround-times.md)
+- [A wide table's outcome column was a feature at the row's time](outcome-columns-withheld.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
 - [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
@@ -412,6 +425,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Patient data in logs and in other callers' answers](patient-data-in-logs.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
 - [A birth on 1900-01-01 was the highest age](placeholder-birth.md)
+- [A placeholder time made a dead patient a survivor](placeholder-datetime-hid-a-death.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
 - [Partial sums failed in every round without training](plan-hash-encoded-again.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
@@ -447,6 +461,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
 - [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
 - [Each challenger sent the initial weights again](repeated-initial-weights.md)
+- [A repeated result removed the other result of its time](repeated-result-removed-another.md)
 - [Appending another tool's rows again was refused, or changed them](repeated-rows-of-another-tool.md)
 - [Repeated sums lost their noise](repeated-sums.md)
 - [Replacing a majority locked out an intact replica](replaced-majority.md)
@@ -480,6 +495,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A later rule missed a row's second status column](second-status-column.md)
+- [A second OMOP stay with a stored start time replaced the first, and its death](second-stay-with-one-start-time.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [A restore changed what a tag names, unnoticed](served-after-restore.md)
@@ -513,6 +529,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A slow site missed every finishing round](slow-site-missed-the-finishing.md)
 - [Haemoglobin in mmol/L passed for g/dL](small-unit-factor.md)
 - [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
+- [OMOP sodium with the source value `Na` was skipped](sodium-read-as-missing.md)
 - [A list of invitations between two restores cost a site its key](spare-invitation-after-a-restore.md)
 - [Spark's timestamps were read as local time](spark-timestamps.md)
 - [Another spelling escaped its mapping line and its correction](spellings-in-mappings-and-corrections.md)
@@ -554,6 +571,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A truncated record of a revocation was accepted](truncated-admin-record.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
+- [Two kinds of billed diagnoses were known on the first day](two-more-billed-diagnoses.md)
 - [Four sizes that grew past a fixed limit](unbounded-requests.md)
 - [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
@@ -596,5 +614,6 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A working site was left out of every round](working-site-starved.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
+- [A placeholder or mistyped end released a wide row's outcomes for good](wrong-end-released-outcomes.md)
 - [A key holder that always answered wrongly stayed a key holder](wrong-key-holder-stayed.md)
 - [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)
