@@ -27,3 +27,4 @@ A key holder that runs, never answers and is alone in its region is now named a 
 
 `test_p2_an_update_is_applied_at_most_once_however_it_is_retried` failed once for a related reason. It kills seven sites at once, chosen by a seed, and required that no round is refused.
 That holds only if the measured links make at most one of them a key holder, which nothing promises. It now allows what the random-fault tests allow: a refusal whose message names two key holders that its faults have just stopped.
+An independent check confirmed that this is the only thing that it newly accepts. It is the refusal that docs/guarantees.md states.

@@ -7,7 +7,7 @@ import pytest
 
 from mtfed.protocol import site_api
 from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
-from mtfed.runtime.concurrency import create_background_task
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.tls import create_client_context
 from tests.support.open_bugs import check_setup
 
@@ -16,7 +16,8 @@ async def test_the_failure_of_a_background_task_is_logged(caplog):
     async def send_heartbeats():
         raise RuntimeError("the heartbeat has failed")
 
-    await asyncio.wait([create_background_task(send_heartbeats())])
+    await asyncio.wait([task := asyncio.create_task(send_heartbeats())])
+    await cancel_tasks([task])
     assert "the heartbeat has failed" in caplog.text
 
 

@@ -38,9 +38,13 @@ def create_background_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]
 
 
 async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:
+    """Log each error other than `OSError` and this package's, because the caller may not have retrieved it."""
     for task in tasks:
         task.cancel()
-    await asyncio.gather(*tasks, return_exceptions=True)
+    for result in await asyncio.gather(*tasks, return_exceptions=True):
+        is_expected = isinstance(result, OSError) or type(result).__module__.startswith("mtfed.")
+        if isinstance(result, Exception) and not is_expected:
+            _logger.error("a task had failed before it was cancelled", exc_info=result)
 
 
 async def run_concurrently(awaitables: Iterable[Awaitable[Any]]) -> None:
@@ -49,7 +53,7 @@ async def run_concurrently(awaitables: Iterable[Awaitable[Any]]) -> None:
     try:
         await asyncio.gather(*tasks)
     finally:
-        await cancel_tasks(tasks)
+        await cancel_tasks([task for task in tasks if not task.done()])
 
 
 async def call_in_threads(function: Callable[[T], object], items: Iterable[T]) -> None:
