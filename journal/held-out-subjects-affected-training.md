@@ -4,7 +4,7 @@
 
 **Cause.** The setting only turned the evaluation off. Every other reader saw all splits: the end of the data, the absent codes and the unit check of a derivation, the validation of labels, the inspection, and the proposed rules.
 
-**Fix.** `ReadPolicy.isolates_held_out` makes `MedsReader` omit those subjects' events and labels, so no user of a reader needs to know the policy. A derivation still labels them, for `site compare`. It evaluates them in frames of their own, with the end of all data, and an error in such a frame is a warning. A part's key includes its held-out subjects, so an append stays incremental.
+**Fix.** `ReadPolicy.isolates_held_out` makes `MedsReader` omit those subjects' events and labels, so no user of a reader needs to know the policy. A derivation still labels them, for `site compare`. It evaluates them in frames of their own, with the end of all data, and an error in such a frame is a warning. A part's key includes its held-out subjects, so an append stays incremental. An independent test of this fix found that a held-out label without a time still stopped the site, because its file was checked before the filter. A file that cannot be read, or a row without a subject, still does.
 
 | Option | Why not |
 |---|---|

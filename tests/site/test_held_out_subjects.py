@@ -35,7 +35,7 @@ def write_splits(directory, held_out_ids):
     write_parquet(directory / "metadata/subject_splits.parquet", splits)
 
 
-def write_cohort(directory, *, time=NOW - DAY / 7, factor=1.0, has_conflict=False):
+def write_cohort(directory, *, time=NOW - DAY / 7, factor=1.0, extra_labels=()):
     """The options change only the held-out subjects."""
     values = 80 + 10 * np.random.default_rng(0).normal(size=HELD_OUT_IDS.stop)
     events = [(index, NOW - DAY / 7, "HR", values[index]) for index in TRAINING_IDS]
@@ -43,7 +43,7 @@ def write_cohort(directory, *, time=NOW - DAY / 7, factor=1.0, has_conflict=Fals
         (index, time, "HR", factor * values[index] + change) for index in HELD_OUT_IDS for change in (0, 1)
     ]
     labels = [(index, NOW, index % 2 == 0) for index in (*TRAINING_IDS, *HELD_OUT_IDS)]
-    write_meds(directory, events, {"death": create_labels(labels + [(100, NOW, False)] * has_conflict)})
+    write_meds(directory, events, {"death": create_labels([*labels, *extra_labels])})
     write_splits(directory, HELD_OUT_IDS)
     return directory
 
@@ -59,7 +59,16 @@ def read_labels(directory):
     return sorted(pl.read_parquet(directory / "labels/task/*.parquet").rows())
 
 
-@pytest.mark.parametrize("fault", [{"has_conflict": True}, {"factor": 1000.0}, {"time": None}], ids=str)
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"extra_labels": [(100, NOW, False)]},
+        {"extra_labels": [(100, None, True)]},
+        {"factor": 1000.0},
+        {"time": None},
+    ],
+    ids=str,
+)
 def test_faulty_held_out_records_change_no_row_warning_or_rule(tmp_path, fault):
     expected = load_site(write_cohort(tmp_path / "correct"), ISOLATING)
     actual = load_site(write_cohort(tmp_path / "faulty", **fault), ISOLATING)

@@ -221,8 +221,9 @@ class MedsReader:
 
     def read_label_file(self, file: ParquetReader) -> pl.DataFrame:
         stored = pl.concat(file.iterate_batches(ROW_KEY, _LABEL_VALUE_COLUMNS))
+        checked = self._remove_isolated_rows(stored) if len(self.isolated_ids) else stored
         for column in ROW_KEY:
-            if null_count := stored[column].null_count():
+            if null_count := checked[column].null_count():
                 raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
         rows = stored.with_columns(self._zone_check.convert_times(file, stored["prediction_time"]))
         if not self._has_local_days:
