@@ -38,7 +38,7 @@ def create_background_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]
 
 
 async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:
-    """Log each error other than `OSError` and this package's, because the caller may not have retrieved it."""
+    """Log each error other than `OSError` and this package's, as the caller may not have retrieved it."""
     for task in tasks:
         task.cancel()
     for result in await asyncio.gather(*tasks, return_exceptions=True):
