@@ -195,6 +195,18 @@ async def test_a_forged_or_undated_record_revives_no_key(
         assert await list_accepted_keys("leaked") == []
 
 
+async def test_a_key_stays_replaced_by_the_invitation_of_an_operator_who_was_revoked_later(
+    cluster, enroll_with_invitation, tmp_path
+):
+    await enroll_with_invitation(await invite_site(tmp_path, "alpha"), "leaked")
+    invitation = await invite_site(tmp_path, "alpha", *OPERATOR)
+    await run_command("coordinator", "backup", "--output-directory", "backup")
+    await enroll_with_invitation(invitation, "current")
+    await run_command("admin", "user", "revoke", "staff")
+    async with restore_backup(cluster, tmp_path):
+        assert await list_accepted_keys("leaked", "current") == ["current"]
+
+
 async def test_a_rotation_voids_a_used_token_that_was_registered_again(
     cluster, enroll_with_invitation, tmp_path
 ):

@@ -71,11 +71,13 @@ async def restore_cluster(
         trust_chain = admin.merge_trust_chain(seed.get_trust_chain(archive.dump))
         finish_published_rotation(admin, trust_chain, is_drill=is_drill)
         dump = await _renew_signatures(archive, admin, trust_chain.latest)
+        # The invitations come first: an account that was revoked later may have had its own used.
+        dump = reapply_revocations(admin, dump, operators)
         dump = restore_accounts(
             admin, dump, trust_chain=trust_chain, epoch=configuration.epoch, reason=reason
         )
         restored_dump, new_blobs = seed.create_restored_dump(
-            reapply_revocations(admin, dump, operators), epoch=configuration.epoch, trust_chain=trust_chain
+            dump, epoch=configuration.epoch, trust_chain=trust_chain
         )
         names = [address.name for address in configuration.replicas]
         if is_drill:

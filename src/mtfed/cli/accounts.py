@@ -76,6 +76,9 @@ def revoke_user(
 
     run_with_client(admin_directory, lambda client: accounts.revoke_user(client, name), reason=reason)
     print_line(f"Revoked {name}, and each unused invitation that this user has issued.")
+    print_line(
+        "One that release 0.5.0 or earlier has stored ends only with `mtfed coordinator rotate-token`."
+    )
     print_line(f"That user's changes: mtfed admin history --user {shlex.quote(name)}")
 
 
