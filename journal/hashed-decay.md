@@ -102,7 +102,7 @@ That is meant to cost one step. But the zero delta also replaced the trust regio
 | **A zero delta leaves the trust region as it is** | -28.3 | -14.2 | -2.5 | 5.9 | 11.9 |
 | Instead, twice the range after a bounded round, which avoids the wrap | -10.2 | -0.8 | 5.1 | 9.0 | 14.7 |
 
-The wider range is better by one more round. It was not adopted, because it changes the bits of every 8-bit run, and the final measurements had been taken; none of those wrapped. It is a factor on `measure_rms` for a code that `is_bounded`, and was not tried on another cohort.
+The wider range is better by one more round. It was not adopted [at first](second-sum-wrapped.md), because it changes the bits of every 8-bit run, and the final measurements had been taken; none of those wrapped. It is a factor on `measure_rms` for a code that `is_bounded`, and was not tried on another cohort.
 
 ## The residual's rows
 
@@ -118,7 +118,6 @@ This core has AVX-512. Those of the slow rounds did not, and the change was not 
 
 ## What remains
 
-- A cohort with rare outcomes can still lose its second step to a wrapped sum.
 - `drug_reaction` of `default` 304 is .002 short at version 22. "small" is also short at version 14.
 - "40m" still has a mean 4 below that of "small" on `default`. Its block has no momentum, and keeping a subspace for that cost more than it gained.
 - `septic_shock` is limited by its 347 labels, and not by the encoder: at version 7 or 8, a head fitted on the test subjects scores .044 higher in both cohorts.

@@ -18,7 +18,6 @@ from mtfed.updates.ranges import has_wrapped
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
 from tests.aggregation.federation import DEFINITION, LARGE_DEFINITION, STEP_SCALE, TASKS, Federation
-from tests.support.open_bugs import create_open_case
 
 
 def draw_delta(federation, rms, *, dense_fraction=1.0):
@@ -147,9 +146,7 @@ def test_one_coefficient_cannot_wrap_the_sum_unnoticed(bits):
         assert has_wrapped(encode_rotated(values, sign_seed=bytes(32), bits=bits, generator=generator))
 
 
-@pytest.mark.parametrize(
-    "factor", [2, create_open_case(2.7, reason="the second round's range allows a growth of only 2.4")]
-)
+@pytest.mark.parametrize("factor", [2, 2.7, 3.3])
 def test_the_second_round_of_many_sites_holds_the_growth_of_a_cohort_with_rare_outcomes(factor):
     label_counts = {f"site-{index:02}": dict.fromkeys(TASKS, 100) for index in range(32)}
     federation = Federation(definition=LARGE_DEFINITION, label_counts=label_counts)

@@ -28,6 +28,9 @@ _WRAPPED_RMS = 0.4
 """Up to this RMS, at most 1.3% of a block's values wrap, which adds white noise. Uniform ones have 0.58."""
 _STABLE_SITE_COUNT = 32
 """The sum of fewer sites varies more, so it gets the wider range that has the rounding error of this many."""
+_FIRST_MEASURED_MARGIN = 1.5
+"""The smallest factor on the range after a bounded round. The first round trains against heads that start at
+zero, and the next sum can be 2.5 times as large."""
 _MAXIMUM_RMS_FALL = 2
 """The range then still holds a sum that returns to its previous size."""
 _MINIMUM_RMS = 1e-6
@@ -75,6 +78,8 @@ def measure_rms(
     margin = 1.0
     if code.bits < 16 or code.is_halved:
         margin = math.sqrt(max(_STABLE_SITE_COUNT * weight**2 / site_count, 1))
+    if code.is_halved:
+        margin = max(margin, _FIRST_MEASURED_MARGIN)
     next_rms = []
     for rms, (tensor, indexes) in zip(code.expected_rms, reduced_layout.iterate_slices(), strict=True):
         ratio = RANGE_FACTOR[code.bits] * math.sqrt(sum_squares(values[indexes]) / tensor.size) / weight
