@@ -399,6 +399,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A capped site lowered the encoder's noise](noise-of-capped-sites.md)
 - [Sites without a report added no share of the noise](noise-of-sites-without-a-report.md)
 - [Noise in the embeddings' norm replaced a head by its training head](noisy-embedding-norm.md)
+- [The privacy fixes slowed the small tasks of 240 sites](noisy-training-heads.md)
 - [An older export undid the correction of 250.1 to 250.10](older-export-undid-a-trailing-zero.md)
 - [A row that a complete export omitted stayed stored, also a death](omitted-rows-stayed.md)
 - [An OMOP laboratory result was known when its specimen was taken](omop-laboratory-results-known-too-early.md)
@@ -495,6 +496,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A later rule missed a row's second status column](second-status-column.md)
+- [The second round's sum wrapped on a cohort with rare outcomes](second-sum-wrapped.md)
 - [A second OMOP stay with a stored start time replaced the first, and its death](second-stay-with-one-start-time.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)

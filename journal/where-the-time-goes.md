@@ -299,8 +299,8 @@ The mean margin is lower on four of the five cohorts that both ran: by .001 to .
 | After | .008 | .015 | .021 | .026 |
 | After, with packet loss | .006 | .012 | .019 | .023 |
 
-So the loss was there before the row limits, on this one cohort. The likeliest cause is the noise that the privacy fixes added, among others to the training heads' bias, but **it was not isolated**.
-`natural` and the acceptance benchmark [did not show it](quality-after-the-fixes-of-0.5.0.md). The next step is to bisect 811df008 to f8a8f8d4 on `hospital` 605, with the proxy of [rounds-to-target](rounds-to-target.md).
+So the loss was there before the row limits, on this one cohort. `natural` and the acceptance benchmark [did not show it](quality-after-the-fixes-of-0.5.0.md).
+[noisy-training-heads](noisy-training-heads.md) later isolated two causes in the privacy fixes' noise, and removed one.
 
 ### 10 million stays, on Zen 4
 

@@ -15,6 +15,7 @@ from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
+from mtfed.learning.training_heads import compute_training_gains
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
@@ -36,7 +37,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "8628c234b189c7fd8726b3644556895c843a78503365106657250fb51eff52d3"
+GOLDEN_MODEL_HASH = "694f9acacf57ba9db1032a0388549bebe4e7a343664666e63afe413bbbf63f97"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 
@@ -94,15 +95,19 @@ def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state()
         np.testing.assert_allclose(compute_training_encoder(LAYOUT, model), expected, atol=1e-3)
 
 
-def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas():
+@pytest.mark.parametrize(("task", "site_ids"), [("common", SITE_IDS), ("rare", RARE_SITE_IDS)])
+def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas(task, site_ids):
+    """The rare task's weights are damped. Its bias makes up for that, as test_training_heads.py checks."""
     federation, expected = create_federation(unquantized_decay_ratio=0), 0
     for _ in range(2):
         plan = federation.plan_round()
-        terms = [federation.create_result(plan, site_id).tasks["rare"] for site_id in RARE_SITE_IDS]
-        expected += sum(item["training_delta"] for item in terms) / plan.total_label_counts["rare"]
-        np.testing.assert_allclose(
-            federation.commit_round().model.training_heads["rare"], expected, atol=1e-6
+        gain, values = (
+            (1, slice(None)) if task == "common" else (compute_training_gains(plan)[task], slice(-1))
         )
+        terms = [federation.create_result(plan, site_id).tasks[task] for site_id in site_ids]
+        expected += gain * sum(item["training_delta"] for item in terms) / plan.total_label_counts[task]
+        training_head = federation.commit_round().model.training_heads[task]
+        np.testing.assert_allclose(training_head[values], expected[values], atol=1e-6)
 
 
 @settings(max_examples=6)

@@ -29,6 +29,7 @@ from mtfed.learning.linear_algebra import (
 )
 from mtfed.learning.row_weights import estimate_largest_weight, estimate_noisy_row_ratio
 from mtfed.learning.schedule import RESTART_PEAK_RATE, compute_head_rate
+from mtfed.learning.training_heads import compute_training_gains, step_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import Attendance, TaskSettings, TaskState
 from mtfed.protocol.outputs import get_task_name
@@ -139,7 +140,7 @@ def update_heads(
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
     assumed_norm = get_state(plan).embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
-    base = split_model(parent)
+    base, gains = split_model(parent), compute_training_gains(plan)
     return {
         output: _update_head(
             layout,
@@ -151,6 +152,7 @@ def update_heads(
             fractions[output],
             task_heads=parent.heads,
             has_norm=has_norm,
+            training_gain=gains.get(get_task_name(output), 1.0),
         )
         for output, terms in sums.items()
     }
@@ -220,9 +222,16 @@ def _update_head(
     *,
     task_heads: Mapping[str, Vector],
     has_norm: bool,
+    training_gain: float,
 ) -> FreshHead:
     settings, subject_count = _get_settings(plan, output), max(float(terms["subject_count"]), 1)
-    training_head = get_training_head(layout, parent, output) + terms["training_delta"] / subject_count
+    mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
+    training_head = step_training_head(
+        get_training_head(layout, parent, output),
+        terms["training_delta"] / subject_count,
+        gain=training_gain,
+        mean_embedding=mean_embedding,
+    )
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
     split_head(training_head).weights[0] *= (
         1 - plan.settings.aggregation.unquantized_decay_ratio * get_directive(plan).weight_decay
@@ -239,7 +248,7 @@ def _update_head(
     squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
     squared_error = _estimate_squared_error(plan, output, state, squared_error_sum / subject_count)
     if state.warmup_round_count and state.label_deviation:
-        split_head(training_head).bias[0] = state.label_mean
+        split_head(training_head).bias[0] = state.label_mean or 0.0
     if state.warmup_round_count:
         state = replace(state, label_variance=min(state.label_variance or math.inf, squared_error))
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
@@ -273,7 +282,6 @@ def _update_head(
         head = training_head if split_head(training_head).weights[0].any() else head
     if output in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(plan, output, state, terms))
-    mean_embedding = (get_state(plan).embedding_norm or 1) * pooled_mean
     state = replace(
         state,
         output_mean=compute_dot(mean_embedding, split_head(head).weights[0].astype(np.float64))
