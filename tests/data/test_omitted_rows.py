@@ -35,8 +35,8 @@ OTHER_RESULT = create_measurement(ADMISSION + DAY, measurement_concept_id=302310
 TABLES = {
     "person": PERSONS,
     "death": [create_death(DISCHARGE)],
-    "visit_occurrence": [create_visit()],
-    "condition_occurrence": [create_diagnosis(visit_occurrence_id=None)],
+    "visit_occurrence": [create_visit(ADMISSION + DAY)],
+    "condition_occurrence": [create_diagnosis(ADMISSION + DAY, visit_occurrence_id=None)],
     "measurement": [*RESULTS, OTHER_RESULT],
 }
 REVISIONS = {
@@ -115,9 +115,10 @@ def test_a_result_without_a_stored_delay_is_removed_after_it_has_got_one(append_
 
 
 def test_an_export_of_the_last_days_needs_no_answer(append_export):
+    """It also has a visit that began earlier, and a result that was reported late."""
     tables = {"person": PERSONS, "visit_occurrence": [create_visit()]}
     append_export(tables | {"measurement": RESULTS[:20]})
-    assert len(append_export(tables | {"measurement": RESULTS[5:]})) == 6 + len(RESULTS)
+    assert len(append_export(tables | {"measurement": [RESULTS[1], *RESULTS[5:]]})) == 6 + len(RESULTS)
 
 
 def test_a_complete_omop_export_removes_no_row_of_a_table(append_export, tmp_path):

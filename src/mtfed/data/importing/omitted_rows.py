@@ -25,6 +25,8 @@ COMPLETE_TABLES_CODE = "\0complete"
 
 _MAXIMUM_UNREPEATED_COUNT = 10
 """A table of which the export repeats under half may be cut, unless it omits at most this many rows."""
+_EARLY_PERCENT = 10
+"""Of an export's rows, so many may precede its period, because they were reported or corrected late."""
 _CODE = pl.col("code")
 _IS_PERSON = is_birth(_CODE) | _CODE.is_in([FEMALE, MALE])
 _IS_DEATH = _CODE.is_in([DEATH, UNDATED_DEATH])
@@ -62,7 +64,9 @@ class OmittedRows:
         if not omitted.height:
             return
         # The period is that of the most common code, because a long visit begins before it.
-        counts = self._rows.remove(_IS_PERSON).group_by("code").agg(pl.len(), pl.min("time"))
+        first_time = pl.col("time").sort().get(pl.count("time") * _EARLY_PERCENT // 100)
+        rows = self._rows.select("code", "time").remove(_IS_PERSON).drop_nulls("time")
+        counts = rows.group_by("code").agg(pl.len(), first_time)
         start_time = counts.filter(pl.col("len") == pl.col("len").max())["time"].max()
         if start_time is not None:
             omitted = omitted.filter(pl.col("start_time") >= start_time)
