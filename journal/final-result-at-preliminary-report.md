@@ -6,10 +6,10 @@
 
 **Cause.** The earliest report applied, and a later export's report skipped each result that had any time.
 
-**Fix.** The first final report applies, or a later one that is not final, such as a correction. A stored result moves to a later report, unless its new column `has_issue_time` shows that the time is its own or a final report's.
+**Fix.** Of the last version of each report, the first final one applies, or a later one that is not final, such as a correction. A stored result moves to a later report, unless its new column `has_issue_time` shows that the time is its own or a final report's.
 
 **Wrong guess.** The last report first applied, so a summary on day 20 delayed the results of day 1, also those that release 0.5.0 had stored with their own time. An independent test found that.
 
-**Limit.** A correction whose report arrives in an export before it keeps the time of the first final report, and rows of 0.5.0 do not move.
+**Limit.** A correction whose report arrives in an export before it keeps the time of the first final report, which is an expected failure, and rows of 0.5.0 do not move.
 
 **Test.** `test_a_final_result_is_not_known_at_its_preliminary_report`.

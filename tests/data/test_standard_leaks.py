@@ -1,5 +1,7 @@
 """A billed record or a late result is no feature before it is known."""
 
+import itertools
+
 import polars as pl
 import pytest
 
@@ -303,11 +305,20 @@ def test_the_assumed_time_of_a_culture_is_no_prediction_time(target):
     assert rows["prediction_time"].to_list() == [COLLECTION + HOUR]
 
 
-@pytest.mark.parametrize("exports", [[(0, 1, 2, 3)], [(0, 1), (2,), (3,)], [(0, 1), (3,), (2,)]])
-def test_a_final_result_is_not_known_at_its_preliminary_report(target, exports):
+@pytest.mark.parametrize(
+    ("exports", "status"),
+    [
+        *itertools.product([[(0, 1, 2, 3)], [(0, 1), (2,), (3,)]], ["preliminary", "final"]),
+        ([(0, 1), (3,), (2,)], "preliminary"),
+        create_open_case(
+            [(0, 1), (3,), (2,)], "final", reason="without its result, the report equals a summary"
+        ),
+    ],
+)
+def test_a_final_result_is_not_known_at_its_preliminary_report(target, exports, status):
     resources = [
         create_observation(valueString="No growth", status="preliminary"),
-        create_report(["Observation/result"], COLLECTION + DAY) | {"status": "preliminary"},
+        create_report(["Observation/result"], COLLECTION + DAY) | {"status": status},
         create_observation(valueString="E. coli"),
         create_report(["Observation/result"], DISCHARGE),
     ]

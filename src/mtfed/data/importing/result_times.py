@@ -8,7 +8,7 @@ from mtfed.data.importing.encounters import HAS_TIME_OF_DAY
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.sources.omop.common_concepts import LABORATORY_CONCEPTS
 from mtfed.data.sources.standard.table import CULTURE, LABORATORY, REPORT_CODE, RESULT_KIND
-from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, select_period_end
+from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, RECORD_ID, select_period_end
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
 _LABORATORY_DELAY, _BLOOD_GAS_DELAY = timedelta(hours=2), timedelta(minutes=30)
@@ -51,6 +51,7 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     if not (reports.height or panels.height):
         return rows
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
+    reports = reports.sort(KNOWN_END_TIME).unique([*_KEY, RECORD_ID], keep="last")  # Each one's last version.
     first_final_time = KNOWN_END_TIME.filter(is_final).min().over(_KEY)
     reports = reports.remove(is_final, first_final_time < KNOWN_END_TIME)
     # A panel's own time precedes that of its report here.

@@ -24,7 +24,7 @@ _UNSET_PATTERN = (
 _WORD_BREAK = re.compile(r"(?<=[a-z])(?=[A-Z])|[\W\d_]+")
 _OUTCOME_NAME = re.compile(
     r"^(?:is|has|was|patient|pt|in)? ?(?:hosp(?:ital)?|icu)? ?(?:died|dead(?! ?space)|deceased|alive|surviv)"
-    r"|(?<!meds )death|mortality|outcome|\b(?:is|d|days?|icu)?re ?admi|死亡|转归"
+    r"|(?<!meds )death|mortality|outcome|\b(?:is|d|days?|icu|hosp(?:ital)?|unplanned)?re ?admi|死亡|转归"
 )
 """It takes the words of a name, because `temperature_admission` is no readmission."""
 _PREDICTOR_NAME = re.compile(r"prior|prev|past|history|hx|family|risk|score|predict|既往|评分")
