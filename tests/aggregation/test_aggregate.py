@@ -21,7 +21,7 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.settings import Settings
-from mtfed.tasks.statistics import flatten_statistics
+from mtfed.tasks.statistics import BIAS_INPUT, flatten_statistics
 from mtfed.updates.encoding import get_update_size
 from mtfed.updates.segments import UpdateCodec
 from mtfed.updates.sums import UpdateSum
@@ -97,17 +97,18 @@ def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state()
 
 @pytest.mark.parametrize(("task", "site_ids"), [("common", SITE_IDS), ("rare", RARE_SITE_IDS)])
 def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas(task, site_ids):
-    """The rare task's weights are damped. Its bias makes up for that, as test_training_heads.py checks."""
+    """The rare task's weights are damped, and its bias makes up for that at the mean embedding."""
     federation, expected = create_federation(unquantized_decay_ratio=0), 0
     for _ in range(2):
         plan = federation.plan_round()
-        gain, values = (
-            (1, slice(None)) if task == "common" else (compute_training_gains(plan)[task], slice(-1))
-        )
-        terms = [federation.create_result(plan, site_id).tasks[task] for site_id in site_ids]
-        expected += gain * sum(item["training_delta"] for item in terms) / plan.total_label_counts[task]
-        training_head = federation.commit_round().model.training_heads[task]
-        np.testing.assert_allclose(training_head[values], expected[values], atol=1e-6)
+        results = {site_id: federation.create_result(plan, site_id).tasks for site_id in SITE_IDS}
+        row = sum(terms["head"]["bias_curvatures"] for tasks in results.values() for terms in tasks.values())
+        mean_embedding = (get_directive(plan).state.embedding_norm or 1) * BIAS_INPUT * row[:-1] / row[-1]
+        delta = sum(results[site_id][task]["training_delta"] for site_id in site_ids)
+        delta /= plan.total_label_counts[task]
+        gain = 1 if task == "common" else compute_training_gains(plan)[task]
+        expected += np.append(gain * delta[:-1], delta[-1] + (1 - gain) * delta[:-1] @ mean_embedding)
+        np.testing.assert_allclose(federation.commit_round().model.training_heads[task], expected, atol=1e-6)
 
 
 @settings(max_examples=6)
