@@ -19,8 +19,8 @@ They now keep D's marker until D has adopted E's, or E reports too. So the three
 | Adopt a drain from a record in the Raft log | After a cold start with C, the record still names the drain while C votes. It would need the majority's markers as well |
 | Adopt from a majority of stopped disks | Two rollbacks and the replica that C's return did not reach are such a majority |
 
-**Checks.** The [model](drain.md#checks) now adopts markers too.
-The model's barrier is atomic, so the need for two collections rests on the argument above.
+**Checks.** `python -m tests.storage.stress --has-drains --replica-count 5 --fault-count 60 --seed 2` lost none of 2,407 writes, with 9 drains, 15 rollbacks and 6 empty disks.
+The [model](drain.md#checks) adopts markers too, but only five replicas can, and that search did not end within 4 minutes. Its barrier is atomic, so the need for two collections rests on the argument above.
 
 **Cost.** A restart needs one more collection: 0.1 s, or 3 s beside a silent peer. The supervisors' reports have version 5.
 
