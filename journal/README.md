@@ -496,8 +496,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A later rule missed a row's second status column](second-status-column.md)
-- [The second round's sum wrapped on a cohort with rare outcomes](second-sum-wrapped.md)
 - [A second OMOP stay with a stored start time replaced the first, and its death](second-stay-with-one-start-time.md)
+- [The second round's sum wrapped on a cohort with rare outcomes](second-sum-wrapped.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [A restore changed what a tag names, unnoticed](served-after-restore.md)
@@ -575,6 +575,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A member restarted on a truncated log](truncated-log-after-election.md)
 - [Two kinds of billed diagnoses were known on the first day](two-more-billed-diagnoses.md)
 - [Four sizes that grew past a fixed limit](unbounded-requests.md)
+- [`device = "auto"` trusted any GPU](unchecked-gpu.md)
 - [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
