@@ -15,7 +15,6 @@ from mtfed.learning.lifecycle import create_learner
 from mtfed.learning.optimizer import NesterovMomentum
 from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.learning.state import read_state
-from mtfed.learning.training_heads import compute_training_gains
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
@@ -106,7 +105,12 @@ def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas(task,
         mean_embedding = (get_directive(plan).state.embedding_norm or 1) * BIAS_INPUT * row[:-1] / row[-1]
         delta = sum(results[site_id][task]["training_delta"] for site_id in site_ids)
         delta /= plan.total_label_counts[task]
-        gain = 1 if task == "common" else compute_training_gains(plan)[task]
+        event_counts = get_directive(plan).event_counts
+        divisors = {
+            name: 1 + len(sites) / plan.noise_site_counts[name] * (75 / event_counts[name]) ** 2
+            for name, sites in (("common", SITE_IDS), ("rare", RARE_SITE_IDS))
+        }
+        gain = divisors["common"] / divisors[task]
         expected += np.append(gain * delta[:-1], delta[-1] + (1 - gain) * delta[:-1] @ mean_embedding)
         np.testing.assert_allclose(federation.commit_round().model.training_heads[task], expected, atol=1e-6)
 
