@@ -10,7 +10,7 @@ The test of that comparison had given its sites a `tuning` split.
 **Fix.**
 
 1. A site with a budget compares the models on its training subjects, as its finishing rounds do. The release has the same bound and cost.
-2. Each finished head records the sum of its subjects' weights, which grows with the root of the budgets' cost. If the two models' differ by a quarter, the prior moves by 3% toward the more precise one.
+2. Each finished head records the sum of its subjects' weights, which grows with the root of the budgets' cost. If the two models' differ by a quarter, the prior moves by 3% toward the more precise one. It is the largest sum of the finishing rounds: an independent retest noticed that one absence would lower the last round's.
 3. If a task's gain is unknown, lacking evidence in only one model counts 5% against that model.
 4. A sum of exactly 0 keeps the served model in a cycle that the data has started.
 

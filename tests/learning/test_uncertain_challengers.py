@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from mtfed.learning.stacking import ROUND_COUNT
 from mtfed.site.configuration import Policy, PrivacyBudget
 from tests.aggregation.directives import convert_to_release_state
 from tests.learning.linear_sites import (
@@ -71,3 +72,14 @@ def test_the_challenger_of_a_cycle_that_an_upgrade_has_interrupted_is_expected_t
     federation.manifest = convert_to_release_state(federation.manifest)
     cycle = run_challenger(federation)
     assert (cycle.changed_tasks, cycle.outcome) == (tuple(labels), "promoted")
+
+
+def test_an_absence_from_the_last_finishing_round_does_not_lower_the_models_precision(tmp_path):
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=60))
+    datasets = [create_rows(400, {"a": define_outcome(-1, 0)}, seed=seed) for seed in range(3)]
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets, policy)
+    while not (before := federation.state.get_finishing("a")) or before.round_count < ROUND_COUNT - 1:
+        federation.run_round()
+    federation.run_round(absent_sites={"site-00"})
+    after = federation.state.get_finishing("a")
+    assert after.is_complete and after.subject_weight_sum == pytest.approx(before.subject_weight_sum)

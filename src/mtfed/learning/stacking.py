@@ -359,7 +359,7 @@ def _weigh_budgets(
         state,
         budget_gain=gain,
         bias_deviation=min(deviation, _MAXIMUM_VALUE),
-        subject_weight_sum=budgets.sum_weights(0.0),
+        subject_weight_sum=max(state.subject_weight_sum, budgets.sum_weights(0.0)),
     )
 
 

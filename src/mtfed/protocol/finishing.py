@@ -70,7 +70,7 @@ class FinishingState(Struct, frozen=True, kw_only=True):
     bias_deviation: NonNegative = 0.0
     """The standard error that privacy budgets leave in the bias, in logits or label units."""
     subject_weight_sum: NonNegative = 0.0
-    """If a site has a privacy budget, the sum of all subjects' weights. It measures the cycle's precision."""
+    """With a privacy budget, the largest sum of a round's subject weights: the cycle's precision."""
     weight_sum: NonNegative = 0.0
     means: Annotated[tuple[Finite, ...], Meta(max_length=64)] = ()
     """The running means of the rounds' measurements, and the weight of those rounds."""
