@@ -8,3 +8,4 @@
 They are part of baselines format 4. A cycle that ended under release 0.5.0 has no recorded loss.
 
 **Test.** `test_a_drift_is_found_again_after_a_restore_has_undone_its_cycle`, which failed before.
+A retest showed that the first fix dropped the later cycles' losses at a restore, so restoring an older and then a newer backup still hid the drift. All are now kept, and that case has its own test.

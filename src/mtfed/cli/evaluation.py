@@ -56,7 +56,9 @@ def evaluate_tag(
         return
     title = f"Version {card.version} on the held_out subjects, with 95% intervals"
     print_table(SUMMARY_HEADINGS, list_summary_rows(card), title=title)
-    print_line(f"The sites counted on {card.evaluated_at:%Y-%m-%d at %H:%M} UTC. --refresh asks them again.")
+    print_line(
+        f"The sites were last asked on {card.evaluated_at:%Y-%m-%d at %H:%M} UTC. --refresh asks again."
+    )
     print_line(f"For the curves and thresholds: mtfed report --tag {shlex.quote(tag)}")
 
 

@@ -38,6 +38,11 @@ def update_baselines(context: RoundContext) -> None:
     for task in dataset.labels:
         if task not in baselines or baselines[task].version != version:
             baselines[task] = _replace_baseline(dataset, task, version, baselines.get(task))
+        if (
+            context.directive.checks_revisions
+            and baselines[task].model_hash != context.inputs.base_model_hash
+        ):
+            baselines[task] = _restore_loss(baselines[task], context.inputs.base_model_hash)
 
 
 def add_revision_flags(context: RoundContext) -> None:
@@ -63,17 +68,29 @@ def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Basel
     if previous is None:
         return baseline
     is_revised = previous.is_revised or _is_revised(dataset, task, previous)
-    losses = previous.earlier_losses
-    if previous.model_hash is not None:
-        losses = (*losses, (previous.version, previous.model_hash, previous.mean_loss))
-    earlier_losses = tuple(entry for entry in losses if entry[0] < version)[-_EARLIER_CYCLE_COUNT:]
-    baseline = replace(baseline, earlier_losses=earlier_losses)
+    baseline = replace(baseline, earlier_losses=_list_losses(previous))
     if version < previous.version:  # A restore has brought back an earlier cycle.
-        for cycle_version, model_hash, mean_loss in losses:
-            if cycle_version == version:
-                baseline = replace(baseline, model_hash=model_hash, mean_loss=mean_loss)
         return replace(baseline, is_revised=is_revised or version < previous.revision_version)
     return replace(baseline, revision_version=version if is_revised else previous.revision_version)
+
+
+def _list_losses(baseline: Baseline) -> tuple[tuple[int, str, float], ...]:
+    """Return `earlier_losses` with the current one."""
+    if baseline.model_hash is None:
+        return baseline.earlier_losses
+    current = (baseline.version, baseline.model_hash, baseline.mean_loss)
+    return (*(entry for entry in baseline.earlier_losses if entry != current), current)[
+        -_EARLIER_CYCLE_COUNT:
+    ]
+
+
+def _restore_loss(baseline: Baseline, model_hash: str) -> Baseline:
+    """Return `baseline` with the loss that its cycle had with `model_hash` before a restore, or with none."""
+    losses = _list_losses(baseline)
+    for version, earlier_hash, mean_loss in losses:
+        if (version, earlier_hash) == (baseline.version, model_hash):
+            return replace(baseline, earlier_losses=losses, model_hash=model_hash, mean_loss=mean_loss)
+    return replace(baseline, earlier_losses=losses, model_hash=None, mean_loss=0.0)
 
 
 def _sample_subjects(dataset: Dataset, task: str) -> Subjects:
