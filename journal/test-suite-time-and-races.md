@@ -47,5 +47,6 @@ With these, `make test` took 13.5 minutes in one run, beside other work (load av
 
 On a host that gave the machine about half of its CPU time, the longest tests reached the timeout of 600 s: all 24 workers began with a cluster, so a process got about a sixth of a core (calculated).
 The test of 200 rounds is as fast as in 0.5.0: 407 and 410 s, side by side under load. Now 16 workers run, and only 6 of them begin with the long tests. No timeout or workload changed.
+That test then took 327 s, and `make test` 29 minutes, beside other work and with up to a sixth of the CPU time withheld. `tests/durations.json` is from that run.
 
 The fast tier is the 3,400 tests under 2 s without a cluster, which take 870 CPU seconds.

@@ -10,14 +10,15 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory, hash_token
 from mtfed.admin.revocations import list_valid_invitations, record_invitation
 from mtfed.protocol import accounts, admin_api
-from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.commands import LogPosition
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.roles import Role
 from mtfed.site.commands.enrollment import enroll_site, read_invitation
+from mtfed.storage import records, sqlite
 from tests.admin.commands import read_json, run_command
 from tests.admin.test_site_keys import restore_backup
-from tests.support.open_bugs import check_setup, create_open_case
+from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
 
 OPERATOR = "--admin-directory", "staff"
 
@@ -232,3 +233,18 @@ async def test_a_thief_keeps_no_account_by_reviving_or_hiding_it(cluster, tmp_pa
     assert await read_json("admin", "user", "list") == {}
     async with restore_backup(cluster, tmp_path):
         assert await read_json("admin", "user", "list") == {}
+
+
+@mark_open_bug("a record of release 0.5.0 does not name the inviter")
+async def test_a_revoked_operators_invitation_of_release_050_enrolls_no_site(
+    cluster, enroll_with_invitation, tmp_path
+):
+    invitation, replica = await invite_site(tmp_path, "alpha", *OPERATOR), cluster.replicas["replica-1"]
+    await replica.kill()
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        (entry,) = (await store.get_range(records.SITE_PREFIX)).entries
+        site = replace(decode(entry.value, records.SiteRecord), inviter_token_hash=None)
+        await store.commit_transaction(conditions={}, puts={entry.key: encode(site)})
+    await replica.start()
+    await run_command("admin", "user", "revoke", "staff")
+    assert not await is_accepted(enroll_with_invitation(invitation, "alpha"))

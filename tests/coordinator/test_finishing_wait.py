@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mtfed.coordinator.rounds.pace import PaceHistory
 from mtfed.protocol.site_api import Phase
 from tests.coordinator.test_early_sealing import start_federation
+from tests.support.open_bugs import check_setup, mark_open_bug
 
 
 def start_finishing(federation):
@@ -66,3 +67,12 @@ def test_a_finishing_round_does_not_wait_for_the_catch_up_after_a_crash(monkeypa
     report_catch_up(federation, monkeypatch, seconds=math.inf)
     start_finishing(federation)
     assert federation.run_round({"9": math.inf}) == (1, {"9"})
+
+
+@mark_open_bug("a site counts as slow only once a round was sealed while it worked")
+def test_a_finishing_round_waits_for_a_site_that_has_been_behind_since_its_start(monkeypatch):
+    federation = start_federation(10)
+    report_catch_up(federation, monkeypatch, seconds=30)
+    check_setup(federation.run_round({"9": 50})[1] == {"9"}, "a training round has waited for site 9")
+    start_finishing(federation)
+    assert federation.run_round({"9": 50}) == (50, set())
