@@ -25,6 +25,23 @@ A key holder that runs, never answers and is alone in its region is now named a 
 
 `test_estimates_that_a_busy_replica_has_lowered_give_the_rarest_task_no_second_key_holder` failed on 4 of its 10 seeds. `tests/coordinator/test_region_after_refusal.py` was an expected failure.
 
-`test_p2_an_update_is_applied_at_most_once_however_it_is_retried` failed once for a related reason. It kills seven sites at once, chosen by a seed, and required that no round is refused.
-That holds only if the measured links make at most one of them a key holder, which nothing promises. It now allows what the random-fault tests allow: a refusal whose message names two key holders that its faults have just stopped.
-An independent check confirmed that this is the only thing that it newly accepts. It is the refusal that docs/guarantees.md states.
+## The P2 test
+
+`test_p2_an_update_is_applied_at_most_once_however_it_is_retried` failed once for a related reason, and was changed to accept a refusal after two key holders were killed. A review refused that, and it accepts no refusal again.
+
+Its kills follow each other, and two can fall into one round. With equal links the key holders are sites 0, 1 and 9, of which the test kills one. But on three busy cores the first estimates of those links were 13 to 25 Mbit/s, across a class boundary.
+The first four rounds had four different sets, one of them with sites 4 and 8, which are killed one after the other.
+
+**Fix.** Below 500 sites, every link ranks as fastest whose estimate is at least 2 Mbit/s and a quarter of the third highest. Load lowers all estimates, so a relative bound moves with it. The third highest is the reference, because the site that uploads last has the replica to itself, and measured three times the others' rate.
+
+| Option that lost, by calculation | Why |
+|---|---|
+| A bound from the answer's real size | The test's updates have 284 kB, close to the 400 kB that the bound assumes |
+| A bound from the round's length | It would have to allow 15% of a round to cover the noise |
+| Keep the previous key holders | The first ones are chosen from a single probe, and before site 9 has joined |
+| The same bound from 500 sites on | An overload there brings real differences within a factor of 1.4 |
+
+**Cost.** A key holder can have a link that is up to four times as slow as the third fastest. An answer then takes up to 1.2 s longer, if the fastest links have 8 Mbit/s, and no longer if three have 80 Mbit/s (calculated).
+
+**Tests.** `test_the_key_holders_do_not_follow_the_estimates_of_equal_links` failed at all three loads. The P2 test passed 6 of 6 runs on three cores that other tests shared, with first estimates down to 6 Mbit/s.
+The sites of `create_ranked_sites` now have slow links, so that their order still follows their rates.

@@ -8,13 +8,12 @@ from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.demo import RARE_TASK
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.history.events import Request, Response, read_history
-from mtfed.simulation.runner import RunOptions, run_simulation
+from mtfed.simulation.runner import RunOptions
 from mtfed.simulation.scenario import Scenario
 from tests.cluster.broken_builds import failing_trainer
 from tests.cluster.scenarios import (
     ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
-    list_unexplained_refusals,
     read_scenario,
     run_without_violation,
 )
@@ -39,11 +38,7 @@ async def test_p1_a_committed_version_survives_the_loss_of_a_minority_and_its_di
 
 
 async def test_p2_an_update_is_applied_at_most_once_however_it_is_retried(tmp_path):
-    scenario = read_scenario("site_faults")
-    report = await run_simulation(scenario, tmp_path, ENDLESS_CYCLE)
-    # The measured links decide who the key holders are, so two of the concurrent kills can hit them.
-    assert (report.violations, report.unfired_faults, list_unexplained_refusals(report)) == ([], [], [])
-    assert len(report.faults) >= len(scenario.faults)
+    report = await run_without_violation(read_scenario("site_faults"), tmp_path, ENDLESS_CYCLE)
     answers = {fault.kind: fault.detail.split(", ") for fault in report.faults}
     assert answers["duplicate_update"] == ["receipt"] * 4
     assert sorted(answers["conflicting_update"]) == ["conflict", "receipt"]

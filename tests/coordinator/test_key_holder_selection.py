@@ -74,7 +74,7 @@ class Sites:
 
 def create_ranked_sites(site_ids):
     """Each site has a slower link than the one before it, so healthy sites are selected in this order."""
-    return Sites({site_id: 16_000 >> index for index, site_id in enumerate(site_ids)})
+    return Sites({site_id: 2000 >> index for index, site_id in enumerate(site_ids)})
 
 
 def can_answer(holders, answered_sites, table, context, pace="fixed"):
@@ -361,3 +361,19 @@ def test_estimates_that_a_busy_replica_has_lowered_give_the_rarest_task_no_secon
 def test_the_rarest_task_has_a_second_key_holder_rather_than_two_on_links_of_one_megabit():
     sites = Sites(dict.fromkeys("abc", 50_000) | dict.fromkeys("defg", 1000))
     assert len(set(sites.select_names(rare_sites="abc")).intersection("abc")) >= 2
+
+
+@pytest.mark.parametrize("lowest_rate", [2100, 5000, 12_000])
+def test_the_key_holders_do_not_follow_the_estimates_of_equal_links(lowest_rate):
+    """A busy replica lowers the estimates of equal links, by factors that differ by up to 4."""
+    generator, site_ids = random.Random(lowest_rate), "abcdefghij"
+    expected = Sites(dict.fromkeys(site_ids, 50_000)).select_names()
+    for _ in range(20):
+        sites = Sites({site_id: generator.randint(lowest_rate, 4 * lowest_rate) for site_id in site_ids})
+        assert sites.select_names() == expected
+
+
+@pytest.mark.parametrize(("fast_rate", "other_rate"), [(100_000, 10_000), (10_000, 2400), (3000, 1000)])
+def test_the_key_holders_have_the_links_that_are_faster_than_a_busy_replica_explains(fast_rate, other_rate):
+    sites = Sites(dict.fromkeys("abcdefghij", other_rate) | dict.fromkeys("bcd", fast_rate))
+    assert sorted(sites.select_names()) == list("bcd")

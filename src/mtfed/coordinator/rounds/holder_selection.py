@@ -1,5 +1,6 @@
 """Which sites a masked round names as key holders. Pure; journal/key-holder-regions.md has the reasons."""
 
+import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
@@ -16,6 +17,8 @@ _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 _SLOW_KILOBITS_PER_SECOND = 2048
 """An answer takes 1.6 s at this rate. Higher estimates vary with the replicas' load as well as the link."""
+_NOISE_FACTOR = 4
+"""A busy replica or site makes the estimates of equal links differ by up to this factor."""
 _SITES_PER_SCALE = 500
 
 
@@ -62,12 +65,15 @@ def select_key_holders(
             repeated_count = max(refusal_counts.get(process.site_id, 0) - 1, 0)
             health_groups[not is_responsive(process, context), repeated_count, is_behind].append(process)
     holders: list[KeyHolder] = []
+    rates = [item.peak_kilobits_per_second for group in health_groups.values() for item in group]
+    fast_rate = _compute_fast_rate(rates) if scale == 1 else math.inf
 
     def rank_process(process: ProcessRecord) -> tuple[float, ...]:
         """The rank depends on the `holders` so far."""
         index, region = site_indexes[process.site_id], regions.get(process.site_id)
         shares_region = region is not None and any(regions.get(item.site_id) == region for item in holders)
-        rate_class = _classify_rate(process.peak_kilobits_per_second, scale)
+        rate = process.peak_kilobits_per_second
+        rate_class = _classify_rate(math.inf if rate >= fast_rate else rate, scale)
         return (
             shares_region,
             -region_sizes[region] if region is not None and shares_region else 0,
@@ -99,6 +105,12 @@ def _has_recent_offer(process: ProcessRecord, last_round: int) -> bool:
     """Whether no round before `last_round` can have named the offer. A site replaces a key that is named."""
     follows_terms = min(process.offer_round, process.handled_round) >= last_round - 1
     return process.offer_round >= last_round or follows_terms
+
+
+def _compute_fast_rate(rates: Collection[float]) -> float:
+    """Return the lowest estimate whose link may equal that of the third fastest site, and is not slow."""
+    reference_rate = min(heapq.nlargest(KEY_HOLDER_COUNT, rates), default=0.0)
+    return max(reference_rate / _NOISE_FACTOR, _SLOW_KILOBITS_PER_SECOND)
 
 
 def _classify_rate(kilobits_per_second: float, scale: int) -> int:
