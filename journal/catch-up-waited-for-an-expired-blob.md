@@ -8,6 +8,6 @@
 
 **Fix.** The catch-up skips a finished round's plan, update, optimizer state or snapshot once a majority has answered without it. It does not count as lost, so a later read or scrub asks again. Steps, manifests, the initial snapshot and the open round's blobs keep the strict rule.
 
-**Cost.** While a replica is unreachable, another can be ready without a dispensable blob that only the first has. If that is the optimizer state, the next round resets it.
+**Cost.** While a replica is unreachable, another can be ready without a dispensable blob that only the first has. If that is the [last copy of the optimizer state](optimizer-state-on-one-replica.md), the next round resets it.
 
 **Test.** `test_a_majority_that_is_catching_up_waits_for_no_expired_blob` in `tests/coordinator/test_rejoin_repair.py`.

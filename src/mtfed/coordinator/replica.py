@@ -63,6 +63,7 @@ from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.migrations import Migrator
+from mtfed.coordinator.rounds.optimizer_copies import OptimizerCopies
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.coordinator.workers import Workers, WorkerSockets, attach_workers, fork_workers
 from mtfed.learning.whitening import compile_whitening_kernels
@@ -230,7 +231,8 @@ class _Replica:
         ingest = Ingest(view, history, replicator, peers, metrics)
         answer_ingest = AnswerIngest(view, history, replicator, peers, metrics)
         follower = RoundFollower(view, election, history, collector, aggregator, metrics)
-        committer = RoundCommitter(view, history, replicator, aggregator, credentials, metrics)
+        copies = OptimizerCopies(view, history, replicator, aggregator)
+        committer = RoundCommitter(view, history, replicator, aggregator, copies, credentials, metrics)
         migrator = Migrator(view, history, replicator, aggregator, committer)
 
         self._catch_up = functools.partial(

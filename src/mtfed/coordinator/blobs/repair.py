@@ -114,7 +114,7 @@ class BlobRepair:
     async def repair_optimizer_state(self) -> None:
         """Fetch a recent optimizer state if this replica's aggregation lags.
 
-        No commit replicates the state, and the latest can be recomputed only from a retained version's.
+        The latest can be recomputed only from a retained version's, and a commit waits for only a majority.
         """
         keys = await asyncio.to_thread(self._replicator.blobs.list_keys, BlobKind.OPTIMIZER)
         stored_round = max((key.round_number for key in keys), default=0)

@@ -123,6 +123,20 @@ class Replicator:
     async def select_known_blobs(self, request: BlobKeys) -> BlobKeys:
         return BlobKeys(keys=tuple(filter(self.blobs.is_known, request.keys)))
 
+    async def list_majority_copies(self, keys: Sequence[BlobKey]) -> list[tuple[BlobKey, ...]]:
+        """Return the `keys` of each replica of a majority that has some, or raise `UnavailableError`."""
+
+        async def list_known_keys(name: str) -> tuple[BlobKey, ...]:
+            response = await self._peers.call_endpoint(name, SELECT_KNOWN_BLOBS, BlobKeys(keys=tuple(keys)))
+            if not response.keys:
+                raise UnavailableError(f"replica {name} has none of {len(keys)} blobs")
+            return response.keys
+
+        copies = [own_keys] if (own_keys := tuple(filter(self.blobs.is_known, keys))) else []
+        return copies + await self._peers.call_hedged(
+            list_known_keys, required_count=self._peers.majority - len(copies), size=None
+        )
+
     async def select_required_updates(self, keys: Sequence[BlobKey]) -> list[BlobKey]:
         """Return the updates that this replica must have: its own, and any that no majority of peers has."""
 

@@ -179,6 +179,11 @@ class Aggregator:
         async with self._lock:
             return (await self._load_version(record)).model
 
+    async def load_optimizer_state(self, record: VersionRecord) -> Buffer | None:
+        """Return the optimizer state of the latest version, `record`, unless it is lost or there is none."""
+        async with self._lock:
+            return (await self._load_version(record)).optimizer_state
+
     def _get_aggregate(self, round_number: int, is_optimizer_reset: bool) -> Aggregate | None:
         if self._aggregate is None:
             return None

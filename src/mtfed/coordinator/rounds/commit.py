@@ -17,6 +17,7 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds import transitions
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.coordinator.rounds.key_holders import needs_third_answer
+from mtfed.coordinator.rounds.optimizer_copies import OptimizerCopies
 from mtfed.learning.state import read_state
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
@@ -27,6 +28,7 @@ from mtfed.protocol.errors import (
 )
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
+from mtfed.runtime.concurrency import run_concurrently
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord
@@ -40,6 +42,7 @@ class RoundCommitter:
     _history: History
     _replicator: Replicator
     _aggregator: Aggregator
+    _optimizer_copies: OptimizerCopies
     _credentials: Credentials
     _metrics: Metrics
 
@@ -144,8 +147,12 @@ class RoundCommitter:
         Every version and refusal passes through here. `conditions` must have `TRUST_KEY` as of before
         `prepare_version`: a version that was signed before a rotation of the key must not commit after it.
         """
+
+        async def store_blobs() -> None:
+            conditions.update(await self._replicator.store_blobs_durably(blobs))
+
         reach_failpoint(Failpoint.COMMIT_AGGREGATED, result.round_number)
-        conditions |= await self._replicator.store_blobs_durably(blobs)
+        await run_concurrently([store_blobs(), self._optimizer_copies.replicate_state(record.latest)])
         reach_failpoint(Failpoint.COMMIT_DURABLE, result.round_number)
         seconds = 0.0 if sealed_at is None else time.monotonic() - sealed_at
         result = replace(result, finished_at=time.time(), seal_to_finish_seconds=seconds)
