@@ -13,7 +13,7 @@ A reader whose directory does not verify takes the files that have not moved yet
 Exchanging the whole directory was not built: it can be a mount point or the working directory, and can hold the user's own files.
 
 **Cost.** Space for both exports, where the two tensor files needed it before. A second export to one directory waits for the first, for up to a minute.
-Another tool that reads `model.safetensors` and `export.json` directly can still see two versions after a crash between the renames.
+Another tool could still see two versions after a crash between the renames, until [a later fix](export-files-of-two-versions.md).
 
 **The other writers.** `recalibrate`, `predict` and the generators need an empty directory, so they replace nothing. `data import` and `backup` have their own commit. Every other output is one file that is replaced atomically.
 

@@ -61,6 +61,24 @@ def test_a_crash_at_any_rename_leaves_a_version_that_the_next_export_replaces(ex
         assert read_files(crashed_directory) == expected_files
 
 
+def test_another_program_never_finds_the_tensors_and_the_summary_of_two_versions(
+    exports, tmp_path, monkeypatch
+):
+    def read_pair(directory):
+        paths = [directory / "model.safetensors", directory / "export.json"]
+        return tuple(map(Path.read_bytes, paths)) if all(map(Path.exists, paths)) else None
+
+    def replace_and_read(source, destination, replace_path=os.replace):
+        replace_path(source, destination)
+        pairs.add(read_pair(tmp_path))
+
+    write_export(tmp_path, exports[0])
+    old_pair, pairs = read_pair(tmp_path), set()
+    monkeypatch.setattr(os, "replace", replace_and_read)
+    write_export(tmp_path, exports[1])
+    assert pairs - {None} == {old_pair, read_pair(tmp_path)}
+
+
 @pytest.mark.parametrize("file_count", range(3))
 def test_a_full_disk_leaves_the_old_export_unchanged(exports, tmp_path, monkeypatch, file_count):
     write_export(tmp_path, exports[0])

@@ -287,13 +287,20 @@ def write_export(output_directory: Path, export: Export) -> None:
 
 
 def _move_committed_files(directory: Path) -> None:
-    """The notice comes before any changed head and is removed after it. The summary is moved last."""
+    """The tensors are removed first and moved last, so no program finds them beside another version's files.
+
+    The notice comes before any other private file and is removed after it. The summary follows those files.
+    """
     committed_directory = directory / _COMMITTED_DIRECTORY_NAME
+    tensors_path = committed_directory / _TENSORS_FILE_NAME
     if (summary_path := committed_directory / SUMMARY_FILE_NAME).exists():
         summary = _decode_json(_read_file(summary_path), summary_path, ExportSummary)
-        names = [_TENSORS_FILE_NAME, *summary.file_hashes]
+        names = list(summary.file_hashes)
         if _PRIVATE_FILE_NAMES.intersection(names):
             names.append(_NOTICE_FILE_NAME)
+        if tensors_path.exists():  # An earlier release may have moved them already.
+            (directory / _TENSORS_FILE_NAME).unlink(missing_ok=True)
+            synchronize_path(directory)
         for path in sorted(committed_directory.iterdir(), key=lambda path: path.name != _NOTICE_FILE_NAME):
             if path.name in names:
                 path.replace(directory / path.name)
@@ -301,6 +308,8 @@ def _move_committed_files(directory: Path) -> None:
             (directory / name).unlink(missing_ok=True)
         synchronize_path(directory)
         replace_durably(summary_path, directory / SUMMARY_FILE_NAME)
+    if tensors_path.exists():
+        replace_durably(tensors_path, directory / _TENSORS_FILE_NAME)
     remove_path(committed_directory)
 
 
