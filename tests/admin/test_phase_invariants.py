@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from mtfed.admin import invariants
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.learning.state import read_state
-from tests.aggregation.federation import LAYOUT, SITE_IDS
+from tests.aggregation.federation import DEFINITION, LAYOUT, SITE_IDS
 from tests.aggregation.test_schedule import ValidatingFederation
 
 
@@ -94,3 +95,23 @@ def test_a_challenger_that_starts_in_another_phase_is_reported(rounds):
     assert list(invariants.check_unchanged_heads(LAYOUT, constraints, parent, model)) == [
         "a challenger starts outside of a cycle's first round"
     ]
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected"),
+    [
+        (None, []),
+        ("removal", ["the migration removes head rare, which its manifest keeps"]),
+        ("change", ["the migrated head rare has weights that its parent lacks"]),
+    ],
+)
+def test_a_migration_only_moves_the_weights_of_the_heads_that_it_keeps(rounds, mutation, expected):
+    manifest, _, parent = rounds["first validation"]
+    heads = {task: np.insert(head[1:], 3, 0) for task, head in parent.heads.items()}
+    if mutation == "removal":
+        del heads["rare"]
+    elif mutation == "change":
+        heads["rare"][0] += 1
+    model = dataclasses.replace(parent, heads=heads, specification=DEFINITION.get_specification())
+    constraints = dataclasses.replace(invariants.extract_constraints(manifest), is_migration=True)
+    assert list(invariants.check_unchanged_heads(LAYOUT, constraints, parent, model)) == expected

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec import UNSET
 
 from mtfed import codec
@@ -149,6 +150,8 @@ class HeadConstraints:
     """Their served heads must equal the parent's."""
     starts_challenger: bool
     is_migration: bool = False
+    trained_tasks: tuple[str, ...] = ()
+    """A migration must keep their served heads."""
 
 
 def extract_constraints(manifest: Manifest) -> HeadConstraints:
@@ -164,6 +167,7 @@ def extract_constraints(manifest: Manifest) -> HeadConstraints:
         ),
         starts_challenger=cycle is not None and cycle.phase == "start",
         is_migration=manifest.is_migration,
+        trained_tasks=tuple(task for task, head in manifest.heads.items() if head.changed_version),
     )
 
 
@@ -172,7 +176,8 @@ def check_unchanged_heads(
 ) -> Iterator[str]:
     """Require that the unchanged heads equal the parent's, and that no challenger trains a stale head."""
     if constraints.is_migration and model.challenger is None and model.specification != parent.specification:
-        return  # A migration can only move the entries of a head, along with those of the embedding.
+        yield from _check_migrated_heads(constraints.trained_tasks, parent, model)
+        return
 
     def is_equal(task: str, first: codec.Model, second: codec.Model) -> bool:
         return codec.hash_head(layout, first, task) == codec.hash_head(layout, second, task) and (
@@ -195,6 +200,17 @@ def check_unchanged_heads(
             is_kept = is_equal(task, challenger, parent.trained)
         if not is_kept:
             yield f"the challenger's stale head {task} differs from its parent"
+
+
+def _check_migrated_heads(tasks: Sequence[str], parent: codec.Model, model: codec.Model) -> Iterator[str]:
+    """A migration can only move or drop a head's weights, along with the embedding's entries."""
+    for task in filter(parent.heads.__contains__, tasks):
+        if task not in model.heads:
+            yield f"the migration removes head {task}, which its manifest keeps"
+            continue
+        weights, parent_weights = (codec.split_head(item.heads[task]).weights for item in (model, parent))
+        if not np.isin(weights[weights != 0], parent_weights).all():
+            yield f"the migrated head {task} has weights that its parent lacks"
 
 
 def check_specification(
