@@ -100,7 +100,12 @@ def bind_migration(step: bytes, model: Model) -> bytes:
 
 
 def is_comparison_outdated(step: bytes, parent: Model) -> bool:
-    """Decide whether `step` is bound to another served model than that of `parent`."""
+    """Decide whether `step` is bound to another served model than that of `parent`.
+
+    An earlier release has scheduled its steps without any comparison of the predictions.
+    """
+    if not step.startswith(MIGRATION_PREAMBLE):
+        return bool(parent.heads)
     compared_hash = parse_migration(step)[0].compared_model_hash
     return compared_hash is not UNSET and compared_hash != _hash_served_model(parent)
 

@@ -91,7 +91,7 @@ class Migrator:
                 raise FormatError("no replica has its step")
             parent = await self._aggregator.load_model(previous.latest)
             if await asyncio.to_thread(is_comparison_outdated, step, parent):
-                _logger.warning("the model has changed since `admin apply`, so only a challenger is migrated")
+                _logger.warning("`admin apply` has not compared this model, so only a challenger is migrated")
                 definition = await self._history.get_definition(previous.latest.version)
                 step = defer_migration(step, definition.get_specification())
             aggregate = await self._create_version(previous, step)
