@@ -24,4 +24,4 @@ The [model](drain.md#checks) adopts markers too, but only five replicas can, and
 
 **Cost.** A restart needs one more collection: 0.1 s, or 3 s beside a silent peer. The supervisors' reports have version 5.
 
-**Tests.** `tests/storage/test_forgotten_drain.py`. As an expected failure, its first test gave up after 20 s. It exceeded that in a run whose first start of five replicas took 44 s, and now has the 120 s of every storage test, and also commits writes.
+**Tests.** `tests/storage/test_forgotten_drain.py`. Its first test once [exceeded its 20 s](relay-handshakes.md).

@@ -74,3 +74,11 @@ async def test_closing_the_relays_closes_a_connection_at_any_stage(
         await network.close()
         with contextlib.suppress(ConnectionResetError):  # The connection was still in the backlog.
             assert await asyncio.to_thread(connection.recv, 1) == b""
+
+
+async def test_a_relay_makes_no_handshake_for_a_stopped_replica(network_and_ports, tmp_path):
+    network, ports = network_and_ports
+    context = create_client_context(ReplicaPaths(tmp_path / "b"))
+    with pytest.raises(ConnectionResetError):
+        await asyncio.open_connection(HOST, ports["a"] + Service.ETCD_PEER, ssl=context)
+    await network.close()

@@ -1,9 +1,13 @@
 """A replica that rejoins learns which others are drained."""
 
+import asyncio
+
 import pytest
 
 from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_attempt, is_drain_ended
 from tests.storage.test_drain import assert_halt
+
+_COLD_START_TIMEOUT_SECONDS = 20
 
 
 @pytest.mark.parametrize("new_cluster", [5], indirect=True)
@@ -13,7 +17,8 @@ async def test_four_of_five_restart_after_one_of_two_drained_replicas_has_return
     await cluster.drain_replica(drained)
     await cluster.start(returned)
     cluster.kill_all()
-    await cluster.start(*others, returned)
+    async with asyncio.timeout(_COLD_START_TIMEOUT_SECONDS):
+        await cluster.start(*others, returned)
     await cluster.write_keys(returned)
     assert not drained.is_running
 

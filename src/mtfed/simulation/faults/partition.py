@@ -96,8 +96,13 @@ class ReplicaNetwork:
 
     async def _relay_connection(self, relay: _Relay, connection: socket.socket) -> None:
         loop = asyncio.get_running_loop()
-        with contextlib.suppress(OSError):  # Either side has closed the connection.
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(OSError), socket.socket() as upstream:  # Either side may close.
+            # etcd dials a stopped peer many times a second, and handshakes for that would fill the loop.
+            upstream.setblocking(False)
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+                await loop.sock_connect(upstream, (HOST, relay.upstream_port))
+            for item in (connection, upstream):
+                item.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             client_reader = asyncio.StreamReader()
             transport, protocol = await loop.connect_accepted_socket(
                 lambda: asyncio.StreamReaderProtocol(client_reader), connection, ssl=relay.context
@@ -110,7 +115,9 @@ class ReplicaNetwork:
                         return
                     client_name, context = self._clients[tls_object.getpeercert(binary_form=True)]
                 async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
-                    reader, writer = await asyncio.open_connection(HOST, relay.upstream_port, ssl=context)
+                    reader, writer = await asyncio.open_connection(
+                        sock=upstream, ssl=context, server_hostname=HOST if context else None
+                    )
                 async with _close_gracefully(writer):
                     await run_concurrently(
                         [
