@@ -173,6 +173,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Appended subjects never validated](appended-subjects-never-validated.md)
 - [`admin apply` took 40 s on a busy machine](apply-on-a-busy-machine.md)
 - [The audit passed versions that it had not recomputed](audit-recomputation.md)
+- [The audit compared no heads across a migration](audit-skipped-migrated-heads.md)
 - [The audit accepted a changed served model beside a migration's challenger](audit-skipped-served-model.md)
 - [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
@@ -289,6 +290,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
+- [Another program could read an export's files from two versions](export-files-of-two-versions.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
 - [Each failed backup needed more space](failed-backups-grew.md)
 - [A failed drain was shown as drained](failed-drain-shown-as-drained.md)
@@ -425,6 +427,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
 - [Patient data in logs and in other callers' answers](patient-data-in-logs.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
+- [A migration that 0.5.0 had left pending changed the served predictions](pending-migration-of-an-earlier-release.md)
 - [A birth on 1900-01-01 was the highest age](placeholder-birth.md)
 - [A placeholder time made a dead patient a survivor](placeholder-datetime-hid-a-death.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
@@ -456,6 +459,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [Under a budget, a refusal of the data is an exact test (open)](refusals-under-a-budget.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
+- [A cold start of four replicas took over 20 s under load](relay-handshakes.md)
 - [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
