@@ -8,6 +8,6 @@
 
 **Fix.** It is sought in the source value, and in the names of the concept and the source concept, which the directory now keeps for cultures.
 
-**Limit.** A concept that release 0.5.0 has stored keeps no name, so such a directory needs a new import.
+A concept that release 0.5.0 had stored [got its name later](stored-concept-stayed-no-culture.md).
 
 **Test.** `test_the_source_names_a_culture_of_any_concept`.

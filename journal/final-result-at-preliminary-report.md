@@ -6,7 +6,7 @@
 
 **Cause.** The earliest report applied, and a later export's report skipped each result that had any time.
 
-**Fix.** Of the last version of each report, the first final one applies, or a later one that is not final, such as a correction. A stored result moves to a later report, unless its new column `has_issue_time` shows that the time is its own or a final report's.
+**Fix.** The first final report applies, or a later one that is not final, such as a correction. [A changed result](reissued-report-delayed-results.md) gets its last report. A stored result moves to a later report, unless its new column `has_issue_time` shows that the time is its own or a final report's.
 
 **Wrong guess.** The last report first applied, so a summary on day 20 delayed the results of day 1, also those that release 0.5.0 had stored with their own time. An independent test found that.
 

@@ -328,6 +328,83 @@ def test_a_final_result_is_not_known_at_its_preliminary_report(target, exports, 
     assert events["time"].to_list() == [DISCHARGE]
 
 
+def create_results_of_report(is_in_panel, *results):
+    """Return the reference of a report to the Observation `result`, and the resources."""
+    panel = create_observation("panel", "24321-2", hasMember=[create_reference("Observation/result")])
+    return ("Observation/panel", [panel, *results]) if is_in_panel else ("Observation/result", results)
+
+
+@pytest.mark.parametrize("is_in_panel", [False, True])
+@pytest.mark.parametrize("history", ["single", "repeated", "preliminary"])
+@pytest.mark.parametrize("identifier", ["report", ""])
+def test_an_extended_report_does_not_delay_an_unchanged_result(target, is_in_panel, history, identifier):
+    result = create_observation(valueQuantity={"value": 2})
+    preliminary = create_observation(valueQuantity={"value": 1}, status="preliminary")
+    earlier = {"single": [], "repeated": [result], "preliminary": [preliminary]}[history]
+    name, results = create_results_of_report(is_in_panel, *earlier, result)
+    reports = [create_report([name], COLLECTION + DAY), create_report([name, "Observation/added"], DISCHARGE)]
+    if history == "preliminary":
+        reports.insert(0, create_report([name], COLLECTION + HOUR) | {"status": "preliminary"})
+    added = create_observation("added", "2524-7", valueQuantity={"value": 5})
+    target.import_fhir(*results, added, *(report | {"id": identifier} for report in reports))
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION + DAY]
+    assert target.list_known_times("LOINC//2524-7") == [DISCHARGE]
+
+
+@pytest.mark.parametrize("is_in_panel", [False, True])
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "earlier_version",
+        "status",
+        create_open_case("stored_version", reason="the export alone equals a result and a later summary"),
+    ],
+)
+def test_a_corrected_result_is_not_known_at_another_earlier_report(target, is_in_panel, evidence):
+    correction = create_observation(valueQuantity={"value": 7})
+    correction |= {"status": "corrected"} if evidence == "status" else {}
+    name, earlier = create_results_of_report(is_in_panel, create_observation(valueQuantity={"value": 2}))
+    earlier = [*earlier, create_report([name], COLLECTION + HOUR)]
+    if evidence == "stored_version":
+        target.import_fhir(*earlier)
+    target.import_fhir(
+        *earlier * (evidence == "earlier_version"),
+        *create_results_of_report(is_in_panel, correction)[1],
+        create_report([name], COLLECTION + DAY) | {"id": "other"},
+        create_report([name], DISCHARGE),
+    )
+    events = list_events(target.directory, CREATININE_CODE)
+    assert [time for _, time, _, value in events if value == 7] == [DISCHARGE]
+
+
+def test_a_member_that_a_panel_gains_is_not_known_at_the_panels_first_report(target):
+    panels = (
+        create_observation("panel", "24321-2", hasMember=[create_reference(f"Observation/{name}")])
+        for name in ("other", "result")
+    )
+    reports = (create_report(["Observation/panel"], time) for time in (COLLECTION + DAY, DISCHARGE))
+    target.import_fhir(*panels, *reports, create_observation(valueQuantity={"value": 2}))
+    assert target.list_known_times(CREATININE_CODE) == [DISCHARGE]
+
+
+@pytest.mark.parametrize("type_concept_id", [32856, 32817])
+def test_a_concept_that_was_stored_without_its_name_becomes_a_culture(target, type_concept_id):
+    """Release 0.5.0 stored no such name. Only the second export has it."""
+    concept = {"concept_id": 4024509, "vocabulary_id": "SNOMED", "concept_code": "117010004"}
+    cells = {"measurement_concept_id": 4024509, "measurement_type_concept_id": type_concept_id}
+    cultures = [create_measurement(COLLECTION + day * DAY, **cells) for day in range(3)]
+    target.import_omop(measurement=cultures[:1], concept=[concept])
+    before = target.list_known_times(None)
+    concept |= {"domain_id": "Measurement", "concept_name": "Urine culture"}
+    target.import_omop(measurement=cultures[:2], concept=[concept])
+    target.import_omop(measurement=cultures)
+    assert target.list_known_times(None) == [COLLECTION + day * DAY for day in (5, 6, 7)]
+    for _ in range(2):
+        run_command("data", "undo", target.directory)
+    target.import_omop(measurement=cultures[:1])
+    assert target.list_known_times(None) == before
+
+
 def test_a_later_report_does_not_delay_a_result_with_its_own_time(target):
     target.import_fhir(
         create_observation(valueQuantity={"value": 1}, issued=format_instant(COLLECTION + HOUR))

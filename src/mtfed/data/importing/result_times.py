@@ -7,8 +7,16 @@ import polars as pl
 from mtfed.data.importing.encounters import HAS_TIME_OF_DAY
 from mtfed.data.importing.history import ImportHistory
 from mtfed.data.sources.omop.common_concepts import LABORATORY_CONCEPTS
-from mtfed.data.sources.standard.table import CULTURE, LABORATORY, REPORT_CODE, RESULT_KIND
-from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, RECORD_ID, select_period_end
+from mtfed.data.sources.standard.table import (
+    CULTURE,
+    EMPTY_RECORD_CODE,
+    LABORATORY,
+    RECORD_NUMBER,
+    REPORT_CODE,
+    RESULT_KIND,
+)
+from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, select_period_end
+from mtfed.data.store.statuses import is_correction_status, is_preliminary_status
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
 _LABORATORY_DELAY, _BLOOD_GAS_DELAY = timedelta(hours=2), timedelta(minutes=30)
@@ -42,7 +50,8 @@ _REPORT_COLUMNS = (*_KNOWN_COLUMNS, "has_issue_time")
 def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     """A FHIR result is known when its first final report is issued, or a later amendment, or else its panel.
 
-    A row with `REPORT_CODE` remains for each such result that the export lacks.
+    Any report may have listed an earlier version of a changed result, so the last report applies to it.
+    A row with `REPORT_CODE` remains for each reported result that the export lacks.
     """
     is_final = (pl.col("code") != REPORT_CODE) | pl.col("status").is_null()
     rows = rows.with_columns(has_issue_time=pl.when(pl.col("known_time").is_not_null(), is_final).then(True))
@@ -51,22 +60,16 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     if not (reports.height or panels.height):
         return rows
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
-    reports = reports.sort(KNOWN_END_TIME).unique([*_KEY, RECORD_ID], keep="last")  # Each one's last version.
-    first_final_time = KNOWN_END_TIME.filter(is_final).min().over(_KEY)
-    reports = reports.remove(is_final, first_final_time < KNOWN_END_TIME)
-    # A panel's own time precedes that of its report here.
-    own_times = panels.drop_nulls("known_time").sort(KNOWN_END_TIME, descending=True)
-    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME, descending=True)]).select(
-        *_KEY, *_REPORT_COLUMNS, *_ORIGIN_COLUMNS
-    )
-    added = times = times.unique(_KEY, keep="first")
-    while added.height:  # A member may be a panel.
-        added = members.join(added, _KEY).select(
-            "subject_id", *_REPORT_COLUMNS, *_ORIGIN_COLUMNS, result_id="member_id"
-        )
-        added = added.join(times, _KEY, "anti").sort(KNOWN_END_TIME).unique(_KEY, keep="last")
-        times = pl.concat([times, added], how="diagonal")
     rows = rows.remove(code=REPORT_CODE)
+    first_final_time = KNOWN_END_TIME.filter(is_final).min().over(_KEY)
+    times = _select_last_times(reports.remove(is_final, first_final_time < KNOWN_END_TIME), panels, members)
+    changed = _list_changed_results(
+        rows.join(times, _KEY, "semi"), _add_members(reports.remove(is_final).select(_KEY), members)
+    )
+    if changed.height:
+        changed = _add_members(changed, members)
+        last_times = _select_last_times(reports, panels, members).join(changed, _KEY, "semi")
+        times = pl.concat([times.join(changed, _KEY, "anti"), last_times])
     others = times.join(rows, _KEY, "anti").with_columns(
         code=pl.lit(REPORT_CODE), has_end_time=False, has_retraction_column=False
     )
@@ -76,6 +79,49 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
         pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _REPORT_COLUMNS
     ).drop("^.*_right$")
     return pl.concat([rows, others], how="diagonal_relaxed")
+
+
+def _select_last_times(reports: pl.DataFrame, panels: pl.DataFrame, members: pl.DataFrame) -> pl.DataFrame:
+    """Return the time of each result's last report in `reports`, or else that of its panel."""
+    # A panel's own time precedes that of its report here.
+    own_times = panels.drop_nulls("known_time").sort(KNOWN_END_TIME, descending=True)
+    times = pl.concat([own_times, reports.sort(KNOWN_END_TIME, descending=True)]).select(
+        *_KEY, *_REPORT_COLUMNS, *_ORIGIN_COLUMNS
+    )
+    return _add_members(times.unique(_KEY, keep="first"), members, KNOWN_END_TIME)
+
+
+def _add_members(results: pl.DataFrame, members: pl.DataFrame, *order: pl.Expr) -> pl.DataFrame:
+    """Give each member that `results` lacks the row of its panel, or of the last panel by `order`."""
+    added = results
+    while added.height:  # A member may be a panel.
+        added = members.join(added, _KEY).with_columns(result_id="member_id").select(results.columns)
+        added = added.join(results, _KEY, "anti").sort(*order, *_KEY).unique(_KEY, keep="last")
+        results = pl.concat([results, added])
+    return results
+
+
+def _list_changed_results(rows: pl.DataFrame, preliminary_keys: pl.DataFrame) -> pl.DataFrame:
+    """List the `_KEY` of each result with a correction's status, or with two versions that differ.
+
+    A preliminary version does not count if it has a report that is not final, as `preliminary_keys` have.
+    """
+    status = pl.col("status")
+    is_preliminary = (
+        is_preliminary_status(status)
+        | status.eq_missing("registered")
+        | (pl.col("code") == EMPTY_RECORD_CODE)
+    )
+    rows = rows.join(preliminary_keys.unique().with_columns(has_report=True), _KEY, "left")
+    content = pl.struct("code", "numeric_value", "text_value", "unit", LINKED_IDS).hash()
+    versions = (
+        rows.remove(is_preliminary, "has_report")
+        .with_columns(content=content, is_correction=is_correction_status(status))
+        .group_by(*_KEY, "source_index", RECORD_NUMBER)
+        .agg(pl.sum("content"), pl.any("is_correction"))
+    )
+    is_changed = (pl.n_unique("content") > 1) | pl.col("is_correction").any()
+    return versions.group_by(_KEY).agg(is_changed=is_changed).filter("is_changed").select(_KEY)
 
 
 def repeat_reported_results(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:

@@ -12,11 +12,14 @@ from mtfed.data.sources.omop.files import iterate_cells, open_omop_table, parse_
 from mtfed.data.store.batch_writer import BatchWriter
 
 CONCEPTS_FILE = "metadata/omop_concepts.parquet"
+CULTURES_FILE = "metadata/omop_cultures.parquet"
+"""A separate table, because a stored concept may get its name only from a later export."""
 UNKNOWN_PREFIX = "OMOP//"
 CULTURE_NAME = r"(?i)culture|培养"
 
 _SCHEMA = pl.Schema({"concept_id": pl.Int64, "code": pl.String, "answer": pl.String})
-"""`answer` is the name of a concept that is a result, such as Positive, a fatal disposition or a culture."""
+"""`answer` is the name of a concept that is a result, such as Positive, or a fatal disposition."""
+_CULTURE_SCHEMA = pl.Schema({"concept_id": pl.Int64, "name": pl.String})
 _FATAL_NAME = r"(?i)^(?:patient )?(?:expired|died|deceased)$"
 _REQUIRED_COLUMNS = ("concept_id", "vocabulary_id", "concept_code")
 
@@ -29,7 +32,11 @@ class Vocabulary:
         common = pl.DataFrame([(*item, None) for item in COMMON_CONCEPTS.items()], _SCHEMA, orient="row")
         self._writer, self._stored_count = writer, stored.height
         self._index_table(stored)
-        for frames in ([common], *(_iterate_concepts(path, options) for path in paths)):
+        cultures_path = writer.update.find_file(CULTURES_FILE)
+        self._cultures = (
+            read_table(cultures_path, _CULTURE_SCHEMA) if cultures_path else _CULTURE_SCHEMA.to_frame()
+        )
+        for frames in ([common], *(self._read_concepts(path, options) for path in paths)):
             added = pl.concat([stored.clear(), *map(self._select_new_concepts, frames)])
             if added.height:
                 self._index_table(
@@ -42,6 +49,11 @@ class Vocabulary:
         """Return `_SCHEMA` for each of the `concept_id`s in `cells`. An unknown one has no code."""
         ids = parse_concept_ids(path, cells).replace(0, None).alias("concept_id")
         return ids.to_frame().join(self._look_up(ids), "concept_id", "left", maintain_order="left")
+
+    def find_culture_names(self, path: Path, cells: pl.Series) -> pl.Series:
+        """Return the name of each of the `concept_id`s in `cells` that is a culture."""
+        ids = parse_concept_ids(path, cells).to_frame("concept_id")
+        return ids.join(self._cultures, "concept_id", "left", maintain_order="left")["name"]
 
     def find_event_codes(self, path: Path, cells: pl.Series) -> pl.Series:
         """An unknown concept is named by its `concept_id`. Concept 0 has no code."""
@@ -58,6 +70,7 @@ class Vocabulary:
         unknown = pl.DataFrame({"concept_id": self._unknown_ids, "code": codes, "answer": None}, _SCHEMA)
         if (added := pl.concat([self._table[self._stored_count :], unknown.sort("concept_id")])).height:
             self._writer.extend_table(CONCEPTS_FILE, added, ["concept_id"])
+        self._writer.extend_table(CULTURES_FILE, self._cultures, ["concept_id"])
         if not self._used_unknown_codes:
             return []
         return [
@@ -81,17 +94,18 @@ class Vocabulary:
             self._look_up(concepts["concept_id"]), "concept_id", "anti", maintain_order="left"
         )
 
-
-def _iterate_concepts(path: Path, options: ImportOptions) -> Iterator[pl.DataFrame]:
-    with open_omop_table(path, _REQUIRED_COLUMNS, options) as table:
-        for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
-            cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
-            name = pl.col("concept_name")
-            is_culture = (pl.col("domain_id") == "Measurement") & name.str.contains(CULTURE_NAME)
-            is_answer = (pl.col("domain_id") == "Meas Value") | name.str.contains(_FATAL_NAME) | is_culture
-            concepts = cells.select(
-                parse_concept_ids(path, cells["concept_id"]),
-                code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
-                answer=pl.when(is_answer).then(name),
-            )
-            yield concepts.drop_nulls(["concept_id", "code"])
+    def _read_concepts(self, path: Path, options: ImportOptions) -> Iterator[pl.DataFrame]:
+        """Yield frames of `_SCHEMA`, and add their cultures to `_cultures`."""
+        name, domain = pl.col("concept_name"), pl.col("domain_id")
+        with open_omop_table(path, _REQUIRED_COLUMNS, options) as table:
+            for cells in iterate_cells(table, (*_REQUIRED_COLUMNS, "concept_name", "domain_id")):
+                cells = cells.with_columns(pl.exclude("line").str.strip_chars('"'))
+                concepts = cells.with_columns(
+                    parse_concept_ids(path, cells["concept_id"]),
+                    code=pl.concat_str("vocabulary_id", "concept_code", separator="//"),
+                    answer=pl.when((domain == "Meas Value") | name.str.contains(_FATAL_NAME)).then(name),
+                ).drop_nulls(["concept_id", "code"])
+                cultures = concepts.filter(domain == "Measurement", name.str.contains(CULTURE_NAME))
+                cultures = pl.concat([self._cultures, cultures.select("concept_id", name=name)])
+                self._cultures = cultures.filter(pl.col("concept_id").is_first_distinct())
+                yield concepts.select(_SCHEMA.names())

@@ -106,7 +106,7 @@ class RecordTable:
         is_culture = pl.lit(False)
         if self.prefix == "measurement":
             columns = ("measurement_concept_id", "measurement_source_concept_id")
-            concept_names = (vocabulary.find_concepts(path, cells[column])["answer"] for column in columns)
+            concept_names = (vocabulary.find_culture_names(path, cells[column]) for column in columns)
             for names in (cells["measurement_source_value"], *concept_names):
                 texts = names.unique()
                 texts = texts.filter(texts.str.contains(CULTURE_NAME) & ~texts.str.contains(_SCREENING_NAME))

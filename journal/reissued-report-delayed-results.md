@@ -1,0 +1,15 @@
+# A reissued report delayed unchanged results, and another report released a corrected one
+
+**Found by** an independent test of [the previous fix](final-result-at-preliminary-report.md).
+
+**How it showed.** A final report of day 1 was issued again on day 20 with a further result. In one import, the unchanged first result was known on day 20, which no release had. Two reports without an `id` counted as versions of one. And a value that was corrected on day 4 was known on day 2, when another final report had listed the result.
+
+**Cause.** The reports' versions decided whether a result had changed.
+
+**Fix.** The result's own versions decide. It has changed if the import has two of them with different codes, values or members, or if its status is a correction. It is then known at its last report, as are the members of a changed panel. A preliminary version does not count if a report that is not final accounts for it. Any other result keeps its first final report.
+
+**Cost.** A later summary delays a corrected result. The export does not show which report brought the correction.
+
+**Still open.** If only an earlier import has the former value and the status stays `final`, the export equals an unchanged result with a summary. Comparing it with the stored value would last only until the next complete export repeats it.
+
+**Tests.** `test_an_extended_report_does_not_delay_an_unchanged_result`, and `test_a_corrected_result_is_not_known_at_another_earlier_report` with the open case.
