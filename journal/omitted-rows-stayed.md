@@ -16,7 +16,7 @@ The rows are removed before the merge, so a row that is wrongly taken for omitte
 | Obeying the stored answer without a guard | One cut file, or one export of changes, would delete nearly everything |
 | Journaling the omitted rows' keys | A row that only a missed export adds would stay |
 
-**Wrong guesses.** The period first began at the earliest event, so one long visit or late result made an export of the last week ask. It now begins after a tenth of the most common code, so an omission before that raises no question by itself. An independent test found that. A first import wrote no markers, because nothing was stored. An older export that followed then kept its deleted rows.
+**Wrong guesses.** The period first began at the earliest event, so one long visit or late result made an export of the last week ask. For [a rolling export](early-omission-raised-no-question.md), it now begins after a tenth of the most common code. An independent test found that. A first import wrote no markers, because nothing was stored. An older export that followed then kept its deleted rows.
 
 **Cost.** Appending the OMOP sample of MIMIC-IV again took 12.9 s of CPU for 12.4 s, and with `remove` 13.2 s and 10% more memory, in one run each. A nightly job stops once. The batch record of the unreleased format 2 has the answer.
 

@@ -35,8 +35,8 @@ OTHER_RESULT = create_measurement(ADMISSION + DAY, measurement_concept_id=302310
 TABLES = {
     "person": PERSONS,
     "death": [create_death(DISCHARGE)],
-    "visit_occurrence": [create_visit(ADMISSION + DAY)],
-    "condition_occurrence": [create_diagnosis(ADMISSION + DAY, visit_occurrence_id=None)],
+    "visit_occurrence": [create_visit()],
+    "condition_occurrence": [create_diagnosis(visit_occurrence_id=None)],
     "measurement": [*RESULTS, OTHER_RESULT],
 }
 REVISIONS = {
@@ -121,6 +121,21 @@ def test_an_export_of_the_last_days_needs_no_answer(append_export):
     assert len(append_export(tables | {"measurement": [RESULTS[1], *RESULTS[5:]]})) == 6 + len(RESULTS)
 
 
+@pytest.mark.parametrize("first_index", [1, 2, 3])
+def test_a_rolling_export_with_a_late_result_needs_no_answer(append_export, first_index):
+    late_result = create_measurement(ADMISSION - DAY)
+    append_export({"person": PERSONS, "measurement": RESULTS[:-3]})
+    events = append_export({"person": PERSONS, "measurement": [late_result, *RESULTS[first_index:]]})
+    assert len(events) == 5 + len(RESULTS)
+
+
+def test_a_death_in_the_first_tenth_of_a_complete_export_raises_the_question(append_export):
+    tables = {"person": PERSONS, "measurement": RESULTS}
+    append_export(tables | {"death": [create_death(ADMISSION + timedelta(hours=1)) | {"person_id": 2}]})
+    with pytest.raises(DataError, match=r"MEDS_DEATH.*--omitted-rows remove"):
+        append_export(tables | REVISIONS["only_death"])
+
+
 def test_a_complete_omop_export_removes_no_row_of_a_table(append_export, tmp_path):
     append_export(TABLES)
     (path := tmp_path / "registry.csv").write_text(f"subject_id,time,code\n2,{DISCHARGE},MEDS_DEATH\n")
@@ -163,3 +178,10 @@ def test_a_patient_that_a_complete_export_omits_is_removed(append_export):
     append_export(TABLES)
     events = append_export(TABLES | {"person": PERSONS[:1]}, omitted_rows="remove")
     assert {subject for subject, *_ in events} == {1}
+
+
+@mark_open_bug("it equals a new row")
+@pytest.mark.parametrize("revision", ["other_patient", "other_time"])
+def test_a_row_that_an_export_of_changes_moves_is_stored_once(append_export, revision):
+    before = append_export(TABLES)
+    assert len(append_export({"measurement": REVISIONS[revision]["measurement"][-1:]})) == len(before)

@@ -5,6 +5,7 @@ An export of only changes omits rows too, so only the answer `omitted_rows` remo
 like an event, so the export has the same effect when it is applied again.
 """
 
+from datetime import datetime
 from pathlib import PurePath
 
 import polars as pl
@@ -26,7 +27,7 @@ COMPLETE_TABLES_CODE = "\0complete"
 _MAXIMUM_UNREPEATED_COUNT = 10
 """A table of which the export repeats under half may be cut, unless it omits at most this many rows."""
 _EARLY_PERCENT = 10
-"""Of an export's rows, so many may precede its period, because they were reported or corrected late."""
+"""Of a rolling export's rows, so many may precede its period, as they were reported or corrected late."""
 _CODE = pl.col("code")
 _IS_PERSON = is_birth(_CODE) | _CODE.is_in([FEMALE, MALE])
 _IS_DEATH = _CODE.is_in([DEATH, UNDATED_DEATH])
@@ -45,6 +46,7 @@ class OmittedRows:
         self._persons = rows.filter(_IS_PERSON).unique("subject_id", keep="first", maintain_order=True)
         stored = stored.with_row_index("stored_index").join(self._persons, "subject_id", "semi")
         old = _compare_rows(stored, rows, stated, history)
+        self._stored = old.select("code", "time", "is_omitted").drop_nulls("time")
         self._tables = _list_complete_tables(old, rows, history.batch)
         self._omitted = old.filter("is_omitted", pl.col("table").is_in(self._tables))
 
@@ -63,12 +65,7 @@ class OmittedRows:
         omitted = self._omitted.remove(pl.col("stored_index").is_in(replaced_indexes.implode()))
         if not omitted.height:
             return
-        # The period is that of the most common code, because a long visit begins before it.
-        first_time = pl.col("time").sort().get(pl.count("time") * _EARLY_PERCENT // 100)
-        rows = self._rows.select("code", "time").remove(_IS_PERSON).drop_nulls("time")
-        counts = rows.group_by("code").agg(pl.len(), first_time)
-        start_time = counts.filter(pl.col("len") == pl.col("len").max())["time"].max()
-        if start_time is not None:
+        if (start_time := self._find_period_start()) is not None:
             omitted = omitted.filter(pl.col("start_time") >= start_time)
         if omitted.height:
             row = omitted.sort(~_IS_DEATH, "stored_index").head(1)
@@ -78,6 +75,26 @@ class OmittedRows:
                 "rows. Pass --omitted-rows remove if each export has all rows of its patients, or "
                 "--omitted-rows keep if an export may have only a part. The answer is stored"
             )
+
+    def _find_period_start(self) -> datetime | None:
+        """Return the start of the period of the most common code, because a long visit begins before it.
+
+        An export is rolling if, until some time, it omits more stored rows of that code than it repeats.
+        """
+        rows = self._rows.select("code", "time").remove(_IS_PERSON).drop_nulls("time")
+        counts = rows.group_by("code").len().filter(pl.col("len") == pl.col("len").max())
+        rolling_codes = (
+            self._stored.join(counts, "code", "semi")
+            .group_by("code", "time")
+            .agg(excess=2 * pl.sum("is_omitted").cast(pl.Int64) - pl.len())
+            .sort("time")
+            .filter(pl.col("excess").cum_sum().over("code") > 0)["code"]
+        )
+        early_time = pl.col("time").sort().get(pl.len() * _EARLY_PERCENT // 100).alias("early_time")
+        starts = rows.join(counts, "code", "semi").group_by("code").agg(pl.min("time"), early_time)
+        start = pl.when(_CODE.is_in(rolling_codes.unique().implode())).then("early_time").otherwise("time")
+        start_time: datetime | None = starts.select(start.max()).item()
+        return start_time
 
 
 def select_omitted_rows(
