@@ -21,6 +21,7 @@ from mtfed.data.store.batches import list_batch_numbers
 from mtfed.protocol.errors import DataError
 from tests.data.changing_records import START_TIME, SUBJECTS, create_history, write_export
 from tests.data.samples import read_events
+from tests.support.open_bugs import create_open_case
 
 DAY_COUNT, STEP_COUNT = 5, 10
 PREDICTION_TIMES = [START_TIME + timedelta(hours=hours, minutes=30) for hours in range(24 * DAY_COUNT)]
@@ -85,8 +86,6 @@ class ImportSequence:
                 is_late = day < max(self.imported_days)
                 answer = {"export_order": "older"} if "--export-order" in str(error) and is_late else {}
                 answer |= {"changed_results": "replace"} if "--changed-results" in str(error) else {}
-                is_visit_question = "--changed-visits" in str(error) and self.style == "omop_renumbered"
-                answer |= {"changed_visits": "replace"} if is_visit_question else {}
                 assert answer.keys() - answers.keys(), (self.steps, error)
                 answers |= answer
         self.imported_days.append(day)
@@ -151,3 +150,17 @@ class ImportSequence:
 @pytest.mark.parametrize("style", STYLES)
 def test_any_sequence_of_imports_equals_one_import_in_the_true_order(tmp_path, style, seed):
     ImportSequence(tmp_path, style, seed).run_steps()
+
+
+@pytest.mark.parametrize(
+    ("seed", "days"),
+    [
+        (3, (1, 0, 2, 3, 2)),
+        create_open_case(7, (0, 4, 1, 0, 4), reason="the repeated file shows no renumbering of its patient"),
+    ],
+)
+def test_a_renumbered_export_that_is_imported_again_raises_no_question_about_visits(tmp_path, seed, days):
+    sequence = ImportSequence(tmp_path, "omop_renumbered", seed)
+    for day in days:
+        sequence.import_export(day)
+    sequence.check_directory()

@@ -24,7 +24,14 @@ from mtfed.data.rules.proposals import Survey
 from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, REPORT_CODE, RESULT_KIND
 from mtfed.data.store.batches import BatchRecord
 from mtfed.data.store.deleted_ids import DeletedIds
-from mtfed.data.store.facts import INSTANT, NO_TIME, SOURCE_FACTS, add_missing_columns, is_birth
+from mtfed.data.store.facts import (
+    HAS_STABLE_ID,
+    INSTANT,
+    NO_TIME,
+    SOURCE_FACTS,
+    add_missing_columns,
+    is_birth,
+)
 from mtfed.data.store.journal import Journal
 from mtfed.data.store.shards import Shard
 from mtfed.data.store.statuses import is_correction_status
@@ -119,7 +126,11 @@ class EventImporter:
             pl.col("result_id").is_in(self._deleted_ids)
         )
         rows = source_records.select_last_versions(rows, self._describer.rules.stated)
-        return row_identifiers.assess_identifiers(stored, rows)
+        rows = row_identifiers.assess_identifiers(stored, rows)
+        # The stored visits may have their identifiers from a known file itself, which confirms none.
+        is_known_visit = encounters.IS_ENCOUNTER_EVENT & ~_SOURCE_INDEX.is_in(self._batch.list_own_indexes())
+        is_unconfirmed = is_known_visit & pl.col(HAS_STABLE_ID).eq_missing(True)
+        return rows.with_columns(pl.when(~is_unconfirmed).then(HAS_STABLE_ID))
 
     def _resolve_reentered_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         advice = (
