@@ -1,5 +1,6 @@
 """Columns that change a row's meaning are used, or raise one question whose answer is stored."""
 
+import contextlib
 import io
 import re
 from datetime import UTC, date, datetime
@@ -15,6 +16,7 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds.reader import MedsReader
 from mtfed.protocol.errors import DataError
+from tests.support.open_bugs import mark_open_bug
 
 HEADER = "subject_id,time,code,numeric_value"
 TIME = datetime(2024, 6, 12, 6, 20)
@@ -114,6 +116,16 @@ def test_a_status_excludes_its_row(import_lines, read_events, column, valid, inv
     summary = import_lines(f"{HEADER},{column}", f"{ROW},4,{valid}", f"2,{TIME},K,5,{invalid}")
     assert read_events("subject_id") == [(1,)]
     assert summary.files[0].diagnostics["excluded by its status"].first_line == 3
+
+
+@pytest.mark.parametrize("status", ["Not Critical", "not resolved", "Never abnormal", "Not cancelled"])
+def test_a_negation_of_another_word_than_the_event_gets_a_question(import_lines, read_events, status):
+    lines = [f"{HEADER},critical_status", f"{ROW},4,{status}", f"2,{TIME},K,7,Critical"]
+    lines += [f"3,{TIME},K,5,Not yet collected", f"4,{TIME},K,5,Cancelled - not indicated"]
+    with pytest.raises(DataError, match=f"unknown status '{status}'[^,]"):
+        import_lines(*lines)
+    import_lines(*lines, statuses={status: True})
+    assert read_events("subject_id") == [(1,), (2,)]
 
 
 def test_an_unknown_status_gets_one_question(import_lines, read_events):
@@ -427,3 +439,17 @@ def test_a_time_of_day_after_midnight_raises_a_question_and_then_delays_its_row(
 def test_an_earlier_time_of_day_raises_no_question(import_lines, read_events, columns, cells):
     import_lines(f"{HEADER},{columns}", f"{ROW},4,{cells}")
     assert read_events("time") == [(TIME,)]
+
+
+@mark_open_bug("it equals any other unused column")
+def test_a_retraction_flag_with_an_unknown_name_and_values_excludes_its_row(import_lines, read_events):
+    with contextlib.suppress(DataError):
+        import_lines(f"{HEADER},stkz", f"{ROW},4,", f"2,{TIME},K,5,S")
+        assert read_events("subject_id") == [(1,)]
+
+
+@mark_open_bug("it equals a fact that is known at the row's time")
+def test_an_outcome_with_an_unknown_name_in_a_wide_table_is_no_feature(import_lines, read_events):
+    with contextlib.suppress(DataError):
+        import_lines("subject_id,time,age,exitus", f"1,{TIME},70,1", is_wide=True)
+        assert ("exitus", TIME) not in read_events("code", "time")

@@ -19,6 +19,7 @@ from tests.data.samples import (
     write_parquet,
 )
 from tests.support.commands import invoke_successfully
+from tests.support.open_bugs import mark_open_bug
 
 FEATURES = [FeatureSpec(code="X"), FeatureSpec(code="Y")]
 TIME = NOW - timedelta(minutes=75)
@@ -129,3 +130,9 @@ def test_an_append_keeps_another_tools_retraction(tmp_path, columns, names):
     invoke_successfully("data", "import", path, "--append", "--output-directory", directory)
     assert list_present_codes(directory) == ["X"]
     assert "Z" in [event[2] for event in list_events(directory)]
+
+
+@mark_open_bug("only an import asks about a status")
+def test_a_negation_of_another_word_than_the_event_excludes_no_row(tmp_path):
+    directory = write_directory(tmp_path / "meds", {"critical_status": ["Critical", "Not Critical"]})
+    assert list_present_codes(directory) in (None, ["X", "Y"])

@@ -19,6 +19,13 @@ _EXCLUDED_PATTERN = (
     r"|storniert|gelöscht|annulée?|anulad[oa]|cancelad[oa])\b|^delayed$"
     r"|作废|取消|撤销|删除|未执行|未给|拒绝|退[药检]"
 )
+_NEGATED_EVENT_PATTERN = (
+    r"\b(?:not|never) (?:yet |been |be )*(?:given|administered|done|performed|taken|applied|flushed|infused"
+    r"|(?:re)?started|stopped|removed|assessed|confirmed|read|collected|drawn|received|obtained|completed?"
+    r"|finished|dispensed|filled|ordered|tested|measured|processed|run|resulted|reported|released|approved"
+    r"|valid|available|arrived|carried out)\b"
+)
+"""Any other negation, such as `Not Critical`, may describe a valid event, so an import asks about it."""
 _UNREVIEWED_PATTERN = r"\bnot (?:yet )?(?:reviewed|verified|validated|authori[sz]ed|signed|final(?:ized)?)\b"
 _INCLUDED_PATTERN = (
     r"\b(?:final(?:ized)?|preliminary|prelim|amended|corrected|appended|modified|edited|verified|validated"
@@ -64,7 +71,13 @@ def list_excluded_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Serie
 
 
 def list_unknown_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series:
-    is_known = _split_words(_STATUS).str.contains(f"{_EXCLUDED_PATTERN}|{_INCLUDED_PATTERN}")
+    words = _split_words(_STATUS)
+    other_words = words.str.replace_all(_NEGATED_EVENT_PATTERN, "undone").str.replace_all(
+        r"\b(?:not|never)\b(?: \w+)?", ""
+    )
+    is_known = other_words.str.contains(_EXCLUDED_PATTERN) | (
+        words.str.contains(_INCLUDED_PATTERN) & ~words.str.contains(_EXCLUDED_PATTERN)
+    )
     is_stated = _is_listed(_STATUS, (*stated.included_statuses, *stated.excluded_statuses))
     return _filter_distinct(statuses, ~is_known & ~is_stated)
 
