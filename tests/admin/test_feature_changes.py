@@ -19,6 +19,7 @@ from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import TaskSettings
+from tests.support.open_bugs import mark_open_bug
 
 
 def test_a_code_extends_another_after_any_separator():
@@ -36,6 +37,10 @@ def test_a_code_extends_another_after_any_separator():
         ("SODIUM", (140, 4, "mEq/L"), (140, 4, "mmol/L"), "same"),
         ("CREATININE", (1.44, 1.34, "mg/dL"), (127, 118, "umol/L"), "converted"),
         ("CALCIUM", (4.6, 0.4, "mEq/L"), (2.3, 0.2, "mmol/L"), "converted"),
+        ("HEMOGLOBIN", (12, 2, "g/dL"), (120, 20, "g/L"), "converted"),
+        ("WEIGHT", (80, 20, "kg"), (176, 44.1, "lb"), "converted"),
+        ("HEMOGLOBIN", (12, 2, "g/dL"), (1.2, 0.2, "g/L"), "other"),
+        ("HEMOGLOBIN", (12, 2, "g/dL"), (126, 21, "g/L"), "other"),
         ("AGE", (60, 10, UNSET), (66, 11, "years"), "other"),
         ("AGE", (60, 10, "years"), (66, 11, UNSET), "other"),
         ("WBC", (9, 4, "K/uL"), (9.9, 4.4, "10^9/L"), "other"),
@@ -131,3 +136,9 @@ def test_an_added_modifier_keeps_the_mapped_line_of_a_category(tmp_path):
 def test_a_modifier_of_the_first_schema_takes_the_categories(tmp_path):
     for features in migrate_features(tmp_path, ["CULTURE//E COLI", "CULTURE//SPUTUM"], ["AGE"]):
         assert read_codes(features, "CULTURE", "SPUTUM", "E COLI") == {"CULTURE//SPUTUM"}
+
+
+@mark_open_bug("the factor between a mass and an amount depends on the substance, which is unknown")
+def test_the_molar_mass_of_another_substance_is_no_conversion():
+    old = FeatureSpec(code="CREATININE", mean=1.44, std=1.34, unit="mg/dL")
+    assert not is_unit_conversion(old, FeatureSpec(code="CREATININE", mean=79.9, std=74.4, unit="umol/L"))

@@ -7,7 +7,7 @@ import math
 
 from mtfed.data.rules.mapping import MappingRule
 from mtfed.data.rules.result_words import find_schema_words
-from mtfed.data.rules.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.rules.unit_names import find_conversion_exponent, is_equal_by_valence, normalize_unit
 from mtfed.protocol.definition import FeatureSpec
 
 _CONVERSION_TOLERANCE = 0.01
@@ -27,7 +27,11 @@ def is_unit_conversion(old: FeatureSpec, new: FeatureSpec) -> bool:
     if old.mean is None or old.std is None or new.mean is None or new.std is None or old.std == new.std:
         return False
     has_one_factor = math.isclose(new.mean * old.std, old.mean * new.std, rel_tol=_CONVERSION_TOLERANCE)
-    return has_one_factor and _has_other_unit(old, new)
+    if not (has_one_factor and _has_other_unit(old, new)):
+        return False
+    exponent = find_conversion_exponent(old.unit or "", new.unit or "")
+    error = 0 if exponent is None else math.log10(new.std) - math.log10(old.std) - exponent
+    return abs(error) <= math.log10(1 + _CONVERSION_TOLERANCE)
 
 
 def _has_other_unit(old: FeatureSpec, new: FeatureSpec) -> bool:

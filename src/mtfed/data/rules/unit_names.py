@@ -120,6 +120,18 @@ def is_volume_unit(unit: str) -> bool:
     return normalize_unit(unit) in map(normalize_unit, ("L", "dL", "mL"))
 
 
+def find_conversion_exponent(unit: str, new_unit: str) -> int | None:
+    """Return the power of ten that converts a value, if two stated units differ only in their prefixes."""
+    (power, symbols), (new_power, new_symbols) = (
+        normalize_unit(name).split(" ", 1) for name in (unit, new_unit)
+    )
+    return (
+        int(power.removeprefix("10^")) - int(new_power.removeprefix("10^"))
+        if symbols == new_symbols
+        else None
+    )
+
+
 def is_equal_by_valence(
     code: str, unit: str, reference_unit: str, *, mean: float | None, reference_scaling: tuple[float, float]
 ) -> bool:
