@@ -4,6 +4,7 @@ import json
 import tarfile
 from pathlib import Path
 
+import msgspec
 import polars as pl
 import pytest
 from polars.testing import assert_frame_equal
@@ -15,6 +16,7 @@ from mtfed.admin.restore import restore_cluster
 from mtfed.coordinator.replica import run_replica
 from mtfed.model.inference.export import load_export
 from mtfed.protocol.cluster import Service
+from mtfed.reporting.model_card import ModelCard
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.state import SiteState
@@ -59,6 +61,9 @@ async def assert_stored_reports():
     for name, command in REPORTS.items():
         expected = flatten_json(json.loads(Path(f"{name}.json").read_bytes()))
         actual = flatten_json(json.loads(await read_report(command)))
+        if name == "evaluation":
+            msgspec.json.decode(Path(f"{name}.json").read_bytes(), type=ModelCard)
+            expected["/format_version"] = 2
         assert {key: actual[key] for key in expected} == pytest.approx(expected, abs=1e-4)
 
 

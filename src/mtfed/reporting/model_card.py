@@ -30,7 +30,8 @@ class TaskCard(Struct, frozen=True, kw_only=True):
 
 
 class ModelCard(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 2 has the optional keys `omission` and `earlier_evaluation_version`."""
     federation: str
     version: int
     tags: tuple[str, ...]
