@@ -21,8 +21,11 @@ from tests.data.standard_records import (
     create_patient,
     create_quantity,
     create_reference,
+    create_resource,
+    create_time_cells,
     create_visit,
     format_instant,
+    run_command,
 )
 from tests.support.open_bugs import create_open_case, mark_open_bug
 
@@ -186,14 +189,30 @@ def test_a_concept_may_be_written_as_a_decimal(target, concept_id):
     assert target.derive_values("mortality") == [True, False]
 
 
-@pytest.mark.parametrize(
-    "disposition", ["exp", create_open_case("home", reason="no event states a discharge at an unknown time")]
-)
+@pytest.mark.parametrize("disposition", ["exp", "home"])
 def test_a_finished_stay_without_an_end_is_not_in_hospital(target, disposition):
     outcome = {"hospitalization": {"dischargeDisposition": {"text": disposition}}}
     last_result = create_observation(time=DATA_END, subject=create_reference("Patient/2"))
     target.import_fhir(create_encounter(end=None, **outcome), last_result)
     assert target.derive_labels("first_week_outcome") == []
+
+
+def test_a_death_after_a_finished_stay_without_an_end_has_no_label_until_the_end_is_exported(target):
+    earlier = create_encounter("earlier", ADMISSION - 60 * DAY, ADMISSION - 55 * DAY)
+    patient = create_patient(deceasedDateTime=format_instant(DISCHARGE + 30 * DAY))
+    target.import_fhir(patient, earlier, create_encounter(end=None))
+    assert target.derive_values("mortality") == [False]
+    assert target.derive_values("length_of_stay", "float_value") == [5]
+    target.import_fhir(create_encounter())
+    assert target.derive_values("mortality") == [False, False]
+    assert not target.read_stored_rows("HOSPITAL_DISCHARGE//UNDATED")
+
+
+def test_a_finished_stay_without_an_end_keeps_the_labels_of_the_other_stays(target):
+    later = create_encounter("later", ADMISSION + 100 * DAY, ADMISSION + 105 * DAY)
+    ongoing = create_encounter("other", end=None, status="in-progress", subject=create_reference("Patient/2"))
+    target.import_fhir(create_encounter(end=None), later, ongoing, create_observation(time=DATA_END))
+    assert target.derive_values("first_week_outcome", "integer_value") == [DISCHARGED, IN_HOSPITAL]
 
 
 def test_the_end_of_a_fatal_omop_stay_replaces_its_undated_death(target):
@@ -216,3 +235,54 @@ def test_a_visit_that_ends_at_a_maximum_time_is_open_whatever_its_date(target):
     visit = create_visit(visit_end_date=str(DISCHARGE.date()), visit_end_datetime="9999-12-31 00:00:00")
     target.import_omop(visit_occurrence=[visit])
     assert not target.read_stored_rows("HOSPITAL_DISCHARGE")
+
+
+@pytest.mark.parametrize(
+    "source_format",
+    ["omop", "fhir", create_open_case("table", reason="a planned row equals one that was recorded then")],
+)
+def test_a_planned_medication_does_not_extend_the_follow_up(target, source_format):
+    end_time, start_time = DISCHARGE + 2 * DAY, DISCHARGE + 80 * DAY
+    if source_format == "omop":
+        order = {"drug_exposure_id": 1, "person_id": 2, "drug_concept_id": 1321341}
+        order |= create_time_cells("drug_exposure_start", start_time)
+        result = create_measurement(end_time, person_id=2)
+        target.import_omop(visit_occurrence=[create_visit()], measurement=[result], drug_exposure=[order])
+    elif source_format == "fhir":
+        order = create_resource("MedicationStatement", "order", effectiveDateTime=format_instant(start_time))
+        order |= {"status": "active", "medicationCodeableConcept": {"text": "Warfarin"}}
+        target.import_fhir(create_encounter(), create_observation(time=end_time), order)
+    else:
+        times = {"HOSPITAL_ADMISSION": ADMISSION, "HOSPITAL_DISCHARGE": DISCHARGE}
+        times |= {"HR": end_time, "WARFARIN": start_time}
+        target.import_text("subject_id,time,code\n" + "".join(f"1,{t},{code}\n" for code, t in times.items()))
+    assert target.derive_values("readmission", "float_value") == [2]
+
+
+@mark_open_bug("no window can end at the earlier of a week and the discharge")
+def test_the_first_weeks_outcome_ignores_a_death_in_the_next_stay(target):
+    first = create_encounter(end=ADMISSION + 2 * DAY)
+    second = create_encounter("second", ADMISSION + 4 * DAY, ADMISSION + 6 * DAY)
+    patient = create_patient(deceasedDateTime=format_instant(ADMISSION + 6 * DAY))
+    target.import_fhir(first, second, patient, create_observation(time=DATA_END))
+    assert target.derive_values("first_week_outcome", "integer_value") == [DISCHARGED, DIED]
+
+
+@mark_open_bug("the deletion retracts the Patient's death, and none of the other resources")
+def test_a_deleted_patient_is_no_survivor(target):
+    target.import_fhir(create_patient(deceasedDateTime=format_instant(DISCHARGE)), create_encounter())
+    deletion = {"resourceType": "Bundle", "entry": [{"request": {"method": "DELETE", "url": "Patient/1"}}]}
+    target.import_fhir(deletion, create_patient(id="2"))
+    assert False not in target.derive_values("mortality")
+
+
+def test_an_undo_restores_no_own_labels_among_derived_ones(target, tmp_path):
+    target.import_fhir(create_encounter(), create_encounter("other", subject=create_reference("Patient/2")))
+    for subjects, label in (((1,), 1), ((1, 2), 0)):
+        rows = "".join(f"{subject},{format_instant(ADMISSION + DAY)},{label}\n" for subject in subjects)
+        (path := tmp_path / "mortality.csv").write_text(f"subject_id,prediction_time,label\n{rows}")
+        run_command("data", "import", "--labels", path, "--append", "--output-directory", target.directory)
+    (target.directory / "labels/mortality").rename(tmp_path / "own_labels")
+    expected = target.derive_labels("mortality")
+    run_command("data", "undo", target.directory)
+    assert (len(expected), target.derive_labels("mortality")) == (2, expected)

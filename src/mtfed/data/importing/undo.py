@@ -8,6 +8,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.importing.rule_changes import revert_answers
+from mtfed.data.labels.derived.records import list_derived_tasks
 from mtfed.data.legacy import migrate_directory
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.parquet import read_table
@@ -81,6 +82,7 @@ def _stage_undo(update: Update) -> UndoSummary:
     parts = [batch_directory / name for name in (batches.ADDED_DIRECTORY, batches.REPLACED_DIRECTORY)]
     subject_ids = read_table(batch_directory / batches.SUBJECTS_FILE, pl.Schema({"subject_id": pl.Int64}))
     tasks = {path.name for part in parts for path in (part / layout.LABELS_DIRECTORY).glob("*")}
+    tasks.difference_update(list_derived_tasks(directory))  # Their imported labels were removed since.
     label_shards = [ShardSet(update, f"{layout.LABELS_DIRECTORY}/{task}") for task in sorted(tasks)]
     counts = [_restore_rows(shards, number, parts, subject_ids) for shards in (event_shards, *label_shards)]
     warnings = _restore_metadata(update, number, *parts)

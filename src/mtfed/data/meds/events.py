@@ -92,12 +92,16 @@ def iterate_file_events(
     zone_check: TimeZoneCheck,
     modifier_columns: Sequence[str],
     ignored_columns: Collection[str],
+    text_columns: Sequence[str] = (),
 ) -> Iterator[pl.DataFrame]:
-    """Yield those columns of `STORED_SCHEMA` that `file` has, or that its other columns and types imply."""
+    """Yield those columns of `STORED_SCHEMA` that `file` has, or that its other columns and types imply.
+
+    A frame also has those of `text_columns` that `file` has.
+    """
     value_columns = _list_value_columns(file)
     fact_columns = list_fact_columns(file.column_types)
     foreign = ForeignColumns(file.column_types, modifier_columns, ignored_columns)
-    optional_columns = [*value_columns, *fact_columns, *foreign.names]
+    optional_columns = [*value_columns, *fact_columns, *foreign.names, *text_columns]
     for batch in file.iterate_batches(_KEY_COLUMNS, list(dict.fromkeys(optional_columns))):
         values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
         with translate_errors(file.path):
@@ -107,6 +111,7 @@ def iterate_file_events(
                 zone_check.convert_times(file, batch["time"]),
                 pl.col("code").cast(pl.String),
                 *(pl.col(name).cast(FACT_TYPES[name]) for name in fact_columns if name in batch),
+                *(name for name in text_columns if name in batch),
                 numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
             )
             events = foreign.add_facts(events, batch, lambda times: zone_check.convert_times(file, times))

@@ -1,7 +1,7 @@
 """Reading the events for a derivation, in parts that have all rows of their subjects."""
 
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.data.labels.derived.kinds import KindedEvents, index_kinds
 from mtfed.data.labels.derived.predicates import CodeFilter
+from mtfed.data.labels.derived.records import read_derivation
 from mtfed.data.meds import directory as layout
 from mtfed.data.meds.events import TimeZoneCheck, group_subjects, iterate_file_events
 from mtfed.data.meds.parquet import ParquetReader
@@ -22,8 +23,8 @@ from mtfed.data.rules.normalization import ReadRules, annotate_events, remove_ex
 from mtfed.data.rules.records import DataRules, StatedRules
 from mtfed.data.rules.selection import add_site_rules, read_directory_rules
 from mtfed.data.scaling import FILLER_NUMBERS
-from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH
-from mtfed.data.store.facts import ENCOUNTER_ID, MONTH, YEAR
+from mtfed.data.sources.standard.codes import DEATH, UNDATED_DEATH, UNDATED_DISCHARGE
+from mtfed.data.store.facts import ENCOUNTER_ID, MONTH, RECORD_ID, YEAR
 from mtfed.data.store.shards import ShardSet
 from mtfed.data.store.updates import Update
 from mtfed.data.store.versions import VERSIONS_COLUMN
@@ -31,6 +32,8 @@ from mtfed.protocol.base import Digest, encode, hash_bytes
 
 _READING_VERSION = 2
 """Increase it when the same definition, events and rules give other labels."""
+_ORDER_KEY_PATTERN = r"^(?:drug|MedicationRequest|MedicationStatement)/"
+"""The identifier of an OMOP or FHIR medication, whose start may be planned for a time after the export."""
 _KEY_LENGTH = 16
 _PARTS_PER_FILE = 32
 """A site opens every label file at each load."""
@@ -43,13 +46,33 @@ def _read_rules(directory: Path, site_rules: StatedRules | None) -> DataRules:
 
 
 def compute_reading_key(directory: Path, site_rules: StatedRules | None) -> Digest:
-    """Hash what decides the reading of unchanged events. An import's proposals apply to its own rows."""
+    return hash_bytes(encode([_READING_VERSION, *_list_reading_inputs(directory, site_rules)]))
+
+
+def _list_reading_inputs(directory: Path, site_rules: StatedRules | None) -> list[object]:
+    """List what decides the reading of unchanged events. An import's proposals apply to its own rows."""
     rules = _read_rules(directory, site_rules)
     proposals = [replace(item, label_codes={}) for item in rules.proposed if not item.batch]
     zones = sorted({name for item in rules.proposed for name in item.time_zones})
     paths = (directory / name for name in (layout.MAPPING_FILE, layout.METADATA_FILE))
     contents = [path.read_bytes() for path in paths if path.exists()]
-    return hash_bytes(encode([_READING_VERSION, rules.stated, proposals, zones, contents]))
+    return [rules.stated, proposals, zones, contents]
+
+
+def find_outdated_labels(directory: Path, tasks: Iterable[str]) -> dict[str, str]:
+    """Return, by task, why its derived labels do not follow the directory's current rules and mapping."""
+    reason = (
+        f"its labels were derived with other rules or another mapping; run `mtfed data label {directory}`"
+    )
+    reasons = {}
+    for task in tasks:
+        if record := read_derivation(directory, task):
+            inputs = _list_reading_inputs(directory, record.site_rules or None)
+            # The key of release 0.5.0 has no version.
+            keys = (hash_bytes(encode([*version, *inputs])) for version in ([_READING_VERSION], []))
+            if record.reading_key not in keys:
+                reasons[task] = reason
+    return reasons
 
 
 class Part(NamedTuple):
@@ -143,7 +166,7 @@ class PartReader:
             .select(last=time.filter(~self._is_held_out).max(), held_out=time.filter(self._is_held_out).max())
             .row(0)
             for file in map(ParquetReader, paths)
-            for events in map(self._select_recorded_events, self._iterate_batches(file))
+            for events in self._iterate_recorded_events(file)
         ]
         return LastTimes(*(max(filter(None, times), default=None) for times in zip(*rows, strict=True)))
 
@@ -185,7 +208,7 @@ class PartReader:
                     *keys,
                     has_encounter_ids=is_identified,
                 )
-                .with_columns(pl.when(pl.col("code") != UNDATED_DEATH).then("time"))
+                .with_columns(pl.when(~pl.col("code").is_in([UNDATED_DEATH, UNDATED_DISCHARGE])).then("time"))
                 .remove(is_maximum_date(pl.col("time")))
                 .sort("subject_id", "time")
             )
@@ -197,13 +220,18 @@ class PartReader:
             parts = [(False, events.remove(self._is_held_out)), (True, events.filter(self._is_held_out))]
         return [(is_held_out, part) for is_held_out, part in parts if part.height]
 
-    def _iterate_batches(self, file: ParquetReader) -> Iterator[pl.DataFrame]:
-        reader = self._reader
+    def _iterate_batches(self, file: ParquetReader, *text_columns: str) -> Iterator[pl.DataFrame]:
+        modifier_columns, stated = self._reader.modifier_columns, self._reader.rules.stated
         return iterate_file_events(
-            file, self._zone_check, reader.modifier_columns, reader.rules.stated.ignored_columns
+            file, self._zone_check, modifier_columns, stated.ignored_columns, text_columns
         )
 
-    def _select_recorded_events(self, events: pl.DataFrame) -> pl.DataFrame:
-        """Remove what may follow the hospital's last record: planned events, and deaths from a registry."""
-        events = events.select("subject_id", "time", "code", pl.col("^status$")).remove(code=DEATH)
-        return remove_excluded_rows(events, self._reader.rules) if "status" in events else events
+    def _iterate_recorded_events(self, file: ParquetReader) -> Iterator[pl.DataFrame]:
+        """Omit what may follow the hospital's last record: planned events, and deaths from a registry."""
+        names = (RECORD_ID, "result_id") if "time_kind" in file.column_types else ()
+        for batch in self._iterate_batches(file, *names):
+            keys = (pl.col(name).cast(pl.String) for name in names if name in batch)
+            is_order = pl.any_horizontal(False, *(key.str.contains(_ORDER_KEY_PATTERN) for key in keys))
+            events = batch.remove(is_order).select("subject_id", "time", "code", pl.col("^status$"))
+            events = events.remove(code=DEATH)
+            yield remove_excluded_rows(events, self._reader.rules) if "status" in events else events

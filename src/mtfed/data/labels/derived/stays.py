@@ -42,15 +42,23 @@ class Stay:
 
 
 def resolve_stays(
-    slots: Sequence[Slot], *, has_undated_death: bool, may_repeat_rows: bool, death_tolerance: int = 0
+    slots: Sequence[Slot],
+    *,
+    has_undated_death: bool,
+    may_repeat_rows: bool,
+    has_undated_end: bool = False,
+    death_tolerance: int = 0,
 ) -> tuple[list[Stay], int | None]:
     """Return the stays in the sorted `slots` of one subject, and the time of its death.
 
-    A death within `death_tolerance` after the last stay belongs to that stay.
+    A death within `death_tolerance` after the last stay belongs to that stay. With `has_undated_end`, any
+    stay without an end may have ended.
     """
     if may_repeat_rows:
         slots = list(map(_remove_repetitions, slots))
     stays = _join_stays(_pair_boundaries(slots, may_repeat_rows=may_repeat_rows))
+    for stay in stays:
+        stay.is_ambiguous |= has_undated_end and not stay.has_end
     if (death := next((slot.time for slot in slots if slot.death_count), None)) is not None:
         death = _apply_death(stays, death, death_tolerance)
     for stay in stays:  # A window that starts after such a stay's admission would find another's discharge.

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from mtfed.data.labels.derived.kinds import KindedEvents
 from mtfed.data.labels.derived.predicates import match_kinds, select_events
 from mtfed.data.labels.derived.stays import Slot, resolve_stays
+from mtfed.data.sources.standard.codes import UNDATED_DISCHARGE
 from mtfed.protocol.task_definitions.records import (
     ANY_EVENT,
     RECORD_END,
@@ -108,8 +109,14 @@ class Timeline:
         """Replace the counts of the predicates `names` by those of the resolved stays."""
         counts = np.array([self._count_records(name) for name in names.list_predicates()])
         indexes = np.flatnonzero(counts.any(axis=0))
-        deaths = self._select_events(names.death, self._definition.predicates[names.death], static_events)
-        has_undated_death = np.isin(self.subject_ids, deaths["subject_id"].to_numpy())
+        deaths, discharges = (
+            self._select_events(name, self._definition.predicates[name], static_events)
+            for name in (names.death, names.end)
+        )
+        has_undated_death, has_undated_end = (
+            np.isin(self.subject_ids, events["subject_id"].to_numpy())
+            for events in (deaths, discharges.filter(code=UNDATED_DISCHARGE))
+        )
         identified_ids = self._events.filter("has_encounter_ids")["subject_id"].unique()
         may_repeat_rows = ~np.isin(self.subject_ids, identified_ids.to_numpy())
         rows = np.vstack([self.subjects[indexes], indexes, self.times[indexes], counts[:, indexes]])
@@ -121,6 +128,7 @@ class Timeline:
             stays, death = resolve_stays(
                 list(slots.values()),
                 has_undated_death=has_undated_death[subject],
+                has_undated_end=has_undated_end[subject],
                 may_repeat_rows=may_repeat_rows[subject],
                 death_tolerance=death_tolerance,
             )

@@ -15,4 +15,6 @@ ENCOUNTER_CODES = {
 """By kind of encounter, the codes of its start and its end."""
 FATAL_DISCHARGE = "HOSPITAL_DISCHARGE//DIED"
 """It accompanies the discharge."""
+UNDATED_DISCHARGE = "HOSPITAL_DISCHARGE//UNDATED"
+"""A stay has ended at an unknown time. The event has `UNDATED_DEATH_TIME`."""
 FEMALE, MALE = "GENDER//F", "GENDER//M"

@@ -14,6 +14,7 @@ from mtfed.data.sources.standard.codes import (
     UNDATED_DEATH,
     UNDATED_DEATH_REMARK,
     UNDATED_DEATH_TIME,
+    UNDATED_DISCHARGE,
     WARD,
 )
 from mtfed.data.sources.standard.dispositions import CLAIM_CODES, DIED, ONGOING
@@ -75,13 +76,17 @@ def list_encounter_events(
         {name: codes[index] for name, codes in ENCOUNTER_CODES.items()} for index in (0, 1)
     )
     final_kind = pl.when(is_stay).then(pl.lit(HOSPITAL)).otherwise(kind)
-    undated = encounters.filter(kind == HOSPITAL, disposition=DIED, end="")
-    report.count_rows(UNDATED_DEATH_REMARK, undated, "start")
+    is_fatal, is_ongoing = (pl.col("disposition").eq_missing(value) for value in (DIED, ONGOING))
+    is_finished = pl.col("status").eq_missing("finished") & ~is_ongoing
+    undated = encounters.filter(kind == HOSPITAL, is_fatal | is_finished, end="")
+    report.count_rows(UNDATED_DEATH_REMARK, undated.filter(is_fatal), "start")
+    report.count_rows("finished stay without an end, so it has no label", undated.remove(is_fatal), "start")
+    undated_code = pl.when(is_fatal).then(pl.lit(UNDATED_DEATH)).otherwise(pl.lit(UNDATED_DISCHARGE))
     undated = undated.with_columns(
         pl.when(False).then(pl.col(f"^{RECORD_ID}$")), end=pl.lit(UNDATED_DEATH_TIME)
     )
     parts = (
-        (undated, pl.lit(UNDATED_DEATH), "end", None),
+        (undated, undated_code, "end", None),
         (encounters, kind.replace_strict(start_code), "start", None),
         (ended.filter(is_stay), pl.lit(start_code[HOSPITAL]), "start", pl.col("end")),
         (ended, final_kind.replace_strict(end_code), "end", None),
