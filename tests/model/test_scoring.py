@@ -1,6 +1,7 @@
 """`score` for one patient, against the rows of `predict` for the whole directory."""
 
 import json
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
@@ -23,6 +24,7 @@ from tests.support.models import (
     read_subject_events,
     write_cohort,
 )
+from tests.support.open_bugs import mark_open_bug
 
 PATIENTS = create_patients(40, seed=1)
 NOW = datetime(2024, 6, 1, 12)
@@ -95,10 +97,44 @@ def test_a_patient_has_the_rows_of_predict(trained_exports, tmp_path, write_dire
     model = mtfed.load_model(trained_exports[0], data_directory=directory)
     expected, events = model.predict(directory).drop("label"), read_subject_events(directory)
     assert expected.filter(task="death")["prediction"].n_unique() > len(PATIENTS)
-    zone = UTC if write_directory is write_zoned_cohort else None
+    zone = UTC if write_directory in (write_zoned_cohort, import_fhir_cohort) else None
     for (subject_id, time), rows in expected.group_by("subject_id", "prediction_time"):
         actual = model.score(events[subject_id], time.replace(tzinfo=zone))
         assert_frame_equal(actual.drop("label"), rows, rel_tol=1e-5, abs_tol=0)
+
+
+def test_imported_times_in_utc_refuse_a_prediction_time_without_a_zone(model, tmp_path):
+    events = read_subject_events(import_fhir_cohort(tmp_path))[PATIENTS[0].identifier]
+    with pytest.raises(DataError, match="prediction_time has no time zone"):
+        model.score(events, NOW)
+
+
+def derive_cohort(tmp_path):
+    export = write_fhir_export(tmp_path / "export", create_fhir_resources(PATIENTS))
+    import_csv([export], directory := tmp_path / "meds", options=ImportOptions(source_format="fhir"))
+    invoke_successfully("data", "templates", "--output-directory", tmp_path / "tasks")
+    invoke_successfully("data", "label", directory, f"death={tmp_path / 'tasks/mortality.yaml'}")
+    return directory
+
+
+@mark_open_bug("changed event files equal copied ones")
+def test_labels_that_were_derived_from_other_events_are_not_used(model, tmp_path):
+    for path in ((directory := derive_cohort(tmp_path)) / "data").rglob("*.parquet"):
+        pl.read_parquet(path).remove(pl.col("code").str.contains("DEATH|DIED")).write_parquet(path)
+    with warnings.catch_warnings(action="ignore"):
+        assert not model.predict(directory, tasks=["death"])["label"].sum()
+
+
+def test_labels_that_were_derived_with_another_mapping_are_not_used(model, tmp_path):
+    directory = derive_cohort(tmp_path)
+    assert model.predict(directory, tasks=["death"])["label"].count()
+    (directory / "metadata/code_mapping.csv").write_text("local_code,code\nMEDS_DEATH,\n")
+    with pytest.raises(DataError, match="mtfed data label"):
+        model.evaluate(directory, tasks=["death"])
+    with pytest.warns(UserWarning, match="mtfed data label"):
+        assert not model.predict(directory, tasks=["death"])["label"].count()
+    invoke_successfully("data", "label", directory)
+    assert model.predict(directory, tasks=["death"])["label"].count()
 
 
 def test_an_event_after_the_prediction_time_changes_nothing(model):

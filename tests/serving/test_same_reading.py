@@ -185,6 +185,14 @@ async def test_a_request_follows_the_answers_and_the_zone_of_the_sites_imports(t
             assert await score_patient(server, rows, prediction_time) == pytest.approx(expected, rel=1e-5)
         # On the site's clock, which is UTC, that day has ended at 16:00.
         assert "has a time zone" in await score_patient(server, events[2:3], "2024-06-03T18:30:00")
+        # Without an offset, 16:00 is not that midnight.
+        answers = [
+            await score_patient(
+                server, [row | {"time": f"2024-06-03T16:00:00{offset}"}], f"2024-06-03T18:30:00{offset}"
+            )
+            for offset in ("", "+08:00")
+        ]
+        assert answers[0] == pytest.approx(answers[1], rel=1e-5)
 
 
 def test_the_texts_of_earlier_patients_are_not_retained(trained_exports):

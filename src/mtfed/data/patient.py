@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 import polars as pl
+from msgspec.structs import replace
 
 from mtfed.data.features.event_files import EventFiles
 from mtfed.data.features.event_table import EventFeatures
@@ -54,6 +55,8 @@ class StoredPatient:
     proposed_zones: tuple[str, ...] = ()
     """Those that the patient's offsets add to the rules."""
     warnings: Sequence[str] = ()
+    has_local_times: bool = False
+    """Whether the times were written without offsets, and so are not in UTC like the site's stored ones."""
 
 
 @dataclass(frozen=True)
@@ -107,6 +110,11 @@ class PatientReader:
         stored = frames[0] if frames else STORED_SCHEMA.to_frame()
         has_offsets = "utc_offset_seconds" in stored and stored["utc_offset_seconds"].count() > 0
         patient = StoredPatient(original_id, stored, prediction_time, file.get_zone("time"), has_offsets)
+        if has_offsets and not zone_check.has_zone and prediction_time.tzinfo is None:
+            raise DataError(
+                "the events' times are in UTC, but prediction_time has no time zone; give it one, as "
+                "datetime.now(UTC) has"
+            )
         if zone_check.has_zone or not (patient.has_offsets or self._rules.stated.times_in_utc):
             zone_check.observe_column("prediction_time", has_zone=prediction_time.tzinfo is not None)
         return patient
@@ -153,7 +161,9 @@ class PatientReader:
             raise DataError(f"prediction_time is {prediction_time}, which is out of range") from error
         stored, rules = (
             _set_subject(patient.events, subject_id),
-            self._compile_rules(patient.zone, patient.has_offsets, patient.proposed_zones),
+            self._compile_rules(
+                patient.zone, patient.has_offsets, patient.proposed_zones, patient.has_local_times
+            ),
         )
         subject_ids, times = np.array([subject_id]), np.array([prediction_time], "M8[us]")
         if calendar.is_maximum_date(times)[0]:
@@ -208,9 +218,11 @@ class PatientReader:
         ]
 
     def _create_read_rules(
-        self, zone: str | None, has_offsets: bool, proposed_zones: tuple[str, ...]
+        self, zone: str | None, has_offsets: bool, proposed_zones: tuple[str, ...], has_local_times: bool
     ) -> ReadRules:
         rules = self._rules.add_proposal(Proposal(time_zones=proposed_zones))
+        if has_local_times:
+            rules = replace(rules, stated=replace(rules.stated, times_in_utc=False))
         rules = add_zone_facts(rules, [zone] if zone else [], has_offsets=has_offsets)
         return ReadRules(rules, self._mapping, self._features)
 

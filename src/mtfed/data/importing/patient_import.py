@@ -123,6 +123,7 @@ class PatientImporter:
             has_offsets=offset is not None,
             proposed_zones=zones,
             warnings=warnings,
+            has_local_times=offset is None,
         )
 
     def _parse_results(self, events: pl.DataFrame, texts: Sequence[str | None]) -> pl.DataFrame:

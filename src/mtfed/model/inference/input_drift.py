@@ -10,7 +10,8 @@ import polars as pl
 
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.rules.calendar import is_maximum_date
-from mtfed.data.rules.normalization import ReadRules, normalize_events
+from mtfed.data.rules.normalization import ReadRules, normalize_events, remove_excluded_rows
+from mtfed.data.sources.standard.codes import DEATH
 from mtfed.data.store.facts import is_birth
 from mtfed.protocol.base import Struct
 from mtfed.protocol.definition import FeatureSpec
@@ -54,10 +55,14 @@ class InputChanges(Struct, frozen=True, kw_only=True):
 
 
 def find_last_time(reader: MedsReader) -> datetime:
-    """Return the time of the last event before now, or of the last of all if the dates were shifted."""
+    """Return the time of the last event before now, or of the last of all if the dates were shifted.
+
+    A death from a registry may follow the hospital's last record, as may an excluded row.
+    """
     past_times, times = list[datetime](), list[datetime]()
-    for events in reader.iterate_stored_events():
-        real_time = _TIME.filter(~is_maximum_date(_TIME), ~is_birth(pl.col("code")))
+    real_time = _TIME.filter(~is_maximum_date(_TIME), ~is_birth(pl.col("code")), pl.col("code") != DEATH)
+    for stored in reader.iterate_stored_events():
+        events = remove_excluded_rows(stored, reader.rules) if "status" in stored else stored
         past_time, time = events.select(
             real_time.filter(real_time <= datetime.now() + timedelta(days=1)).max(), last=real_time.max()
         ).row(0)

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.features.event_table import EventFeatures
+from mtfed.data.labels.derived.parts import find_outdated_labels
 from mtfed.data.labels.derived.records import find_definition_conflicts
 from mtfed.data.labels.scale import find_conflicting_units
 from mtfed.data.meds.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
@@ -147,7 +148,7 @@ class Predictor:
         )
         self._warn_of_heads(selected)
         warn_of_marked_rows(rows)
-        conflicts = find_definition_conflicts(directory, {name: self.tasks[name] for name in dataset.labels})
+        conflicts = _find_label_conflicts(directory, {name: self.tasks[name] for name in dataset.labels})
         warn_of_unused_labels(conflicts)
         labels = {name: values for name, values in dataset.labels.items() if name not in conflicts}
         return self.scorer.predict_rows(rows, dataset.features, selected, labels, explain)
@@ -260,9 +261,9 @@ class Predictor:
     def _select_fitting_tasks(
         self, directory: Path, tasks: dict[str, TaskSettings]
     ) -> dict[str, TaskSettings]:
-        """Return the labelled `tasks`, except those whose labels have another definition."""
+        """Return the labelled `tasks`, except those whose labels have another definition or are outdated."""
         labelled = self._select_labelled_tasks(directory, tasks)
-        conflicts = find_definition_conflicts(directory, labelled)
+        conflicts = _find_label_conflicts(directory, labelled)
         if conflicts and len(conflicts) == len(labelled):
             details = "; ".join(f"task {name}: {reason}" for name, reason in conflicts.items())
             raise DataError(f"no labels in {directory} fit version {self.version}: {details}")
@@ -317,3 +318,7 @@ class Predictor:
 def warn_of_unused_labels(reasons: Mapping[str, str]) -> None:
     for name, reason in reasons.items():
         warnings.warn(f"the labels of task {name} are not used: {reason}", DataWarning, stacklevel=3)
+
+
+def _find_label_conflicts(directory: Path, tasks: dict[str, TaskSettings]) -> dict[str, str]:
+    return find_outdated_labels(directory, tasks) | find_definition_conflicts(directory, tasks)
