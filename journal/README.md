@@ -276,6 +276,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An export of 0.4.3 refused a directory whose scores would not change](earlier-export-refused-other-codes.md)
 - [Release 0.4.2 could not read an earlier release's migration](earlier-migrations-unreadable.md)
 - [An earlier release could rotate a cluster's credentials](earlier-release-rotated-credentials.md)
+- [A complete export withdrew an early death without a question](early-omission-raised-no-question.md)
 - [An early promotion served a head of one round](early-promotion-without-a-comparison.md)
 - [An offset of one hour was ignored beside `format_version`](edited-offset-of-one-hour.md)
 - [A replica stayed ready after its blob directory was emptied](emptied-blob-directory.md)
@@ -287,6 +288,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
 - [An evaluation applied the class minimum to each output](evaluation-minimum-per-output.md)
 - [One evaluation stopped all training](evaluation-stopped-training.md)
+- [`evaluate` used labels that were derived with another mapping (partly open)](evaluation-with-outdated-labels.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
@@ -305,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A FHIR version with only a versionId lost to a stored lastUpdated](fhir-version-kinds.md)
 - [The filler 9999999 made a patient septic](filler-in-a-definition.md)
 - [A final FHIR result was known at its preliminary report](final-result-at-preliminary-report.md)
+- [A finished FHIR stay without an end counted as ongoing](finished-stay-without-an-end.md)
 - [Finishing rounds left out a slow site after a failover or during its catch-up](finishing-forgot-a-slow-site.md)
 - [An added task's head trained on 4 of its 7 sites](first-quorum-of-an-added-task.md)
 - [A first unit let a new mean and std into the served model](first-unit-hid-a-rescaling.md)
@@ -363,6 +366,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
+- [`serve` took a local 05:00 for a date](local-request-lost-a-result.md)
 - [A few long stays made a head diverge](long-stays.md)
 - [The offset of a report canceled in a check of drift](loss-change-without-noise.md)
 - [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
@@ -393,6 +397,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Recalibration missed a class's frequency](multiclass-recalibration.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
 - [Under a budget, pH with the default scaling was worse than a constant](narrow-label-under-a-budget.md)
+- [`Not Critical` excluded every normal result (partly open)](negated-status-excluded-results.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
 - [A site that was newer than its replicas was told to upgrade](newer-site-called-too-old.md)
 - [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)
@@ -432,6 +437,8 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A placeholder time made a dead patient a survivor](placeholder-datetime-hid-a-death.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
 - [Partial sums failed in every round without training](plan-hash-encoded-again.md)
+- [A planned Encounter made the monitor report a stopped feed](planned-encounter-ended-the-monitors-window.md)
+- [One planned prescription moved the end of the data (partly open)](planned-medication-extended-follow-up.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
 - [An enrollment replaced a lost policy by the default](policy-lost-with-its-copy.md)
@@ -459,11 +466,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [Under a budget, a refusal of the data is an exact test (open)](refusals-under-a-budget.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
+- [A reissued report delayed unchanged results, and another report released a corrected one](reissued-report-delayed-results.md)
 - [A cold start of four replicas took over 20 s under load](relay-handshakes.md)
 - [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
+- [A renumbered OMOP export asked about its visits when it was imported again (partly open)](repeated-export-asked-about-visits.md)
 - [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
 - [Each challenger sent the initial weights again](repeated-initial-weights.md)
 - [A repeated result removed the other result of its time](repeated-result-removed-another.md)
@@ -497,6 +506,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
 - [A binary head stayed worse than a constant after a high learning rate](saturated-heads.md)
+- [`score` took `datetime.now()` for UTC](score-took-local-time-for-utc.md)
 - [A second equal dose in an overlapping export was dropped](second-equal-dose.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A later rule missed a row's second status column](second-status-column.md)
@@ -552,6 +562,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [The status made the leader change](status-deposed-the-leader.md)
 - [The templates gave wrong labels to stays with several parts](stays-of-the-templates.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
+- [A concept that was stored without its name never became a culture](stored-concept-stayed-no-culture.md)
 - [Sites trained a stored encoder that mixes rows](stored-encoder-that-mixes-rows.md)
 - [A stored text refused every append](stored-text-in-liters.md)
 - [A few dates at 00:00 hid among other subjects' results](stray-dates.md)
@@ -583,7 +594,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [`undo` removed the rows of other imports, and kept an answer](undo-removed-other-imports.md)
+- [An undo wrote a site's former own labels into its derived ones](undo-wrote-into-derived-labels.md)
 - [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
+- [A migration took any factor for a conversion of units (partly open)](unit-factor-contradicted-the-units.md)
 - [A challenger without any known gain was promoted](unknown-gain-promotes.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
