@@ -2,12 +2,15 @@
 
 import contextlib
 import dataclasses
+import itertools
 from unittest import mock
 
 import numpy as np
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.masking import envelopes
 from mtfed.protocol.errors import RequestError, RoundRefusedError
+from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.site.rounds.declines import DeclineError
 from mtfed.tasks.statistics import flatten_statistics
 from mtfed.updates import encoding as updates
@@ -60,6 +63,19 @@ def corrupt_residues(kind, part, *, has_valid_checksum, checks_bound=False):
         updates, encode_segments=encode_faulty_segments, is_within_bound=is_within_bound
     ):
         yield
+
+
+def corrupt_stream(segment_name, seed_index, *, index):
+    """Return a context in which a site's stream of one seed has a wrong bit in the residue at `index`."""
+    generate_stream, seed_indexes = envelopes.generate_stream, itertools.cycle(range(KEY_HOLDER_COUNT))
+
+    def generate_wrong_stream(seed, name, segment):
+        stream = generate_stream(seed, name, segment)
+        if name == segment_name and next(seed_indexes) == seed_index:
+            stream[index] ^= 1 << (8 * stream.itemsize - segment.bits)
+        return stream
+
+    return mock.patch.object(envelopes, "generate_stream", generate_wrong_stream)
 
 
 def run_faulty_round(federation, faulty_id, *, transform_result=None, context=contextlib.nullcontext):

@@ -67,8 +67,9 @@ def test_a_head_sample_of_subjects_at_their_bound_is_not_flagged(tmp_path):
     federation.apply_settings(Settings(tasks=TASKS, aggregation=AggregationSettings(clip_factor=1)))
 
     def raise_norms(_site_id, result):
-        for terms in result.tasks.values():
+        for task, terms in result.tasks.items():
             terms["head"]["norm_sum"] = 1.2 * SUBJECT_BOUND * terms["subject_count"]
+            del result.field_limits[task, "head.norm_sum"]  # test_field_limits.py has real samples.
         return result
 
     manifest = federation.run_round(transform_result=raise_norms)
@@ -104,9 +105,10 @@ def test_results_that_have_no_natural_bound_are_accepted_at_any_size(
     def train_large_result(trainer, inputs):
         trainers.append(trainer)
         result = train_round(trainer, inputs)
-        for terms in result.tasks.values():
+        for task, terms in result.tasks.items():
             terms["training_delta"] *= get_factor()
             terms["row_count"] *= get_factor()
+            result.field_limits[task, "row_count"] *= get_factor()  # It counts the site's labelled rows.
         return result
 
     monkeypatch.setattr(LocalTrainer, "train_round", train_large_result)

@@ -22,7 +22,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.updates.segments import UpdateCodec
 from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
-from tests.support.open_bugs import check_setup, mark_open_bug
+from tests.support.open_bugs import check_setup
 
 FAULTY_ID = "site-0"
 """The largest site."""
@@ -295,7 +295,6 @@ def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path, fac
     assert run_faulty_round(federation, FAULTY_ID, context=multiply_head_rate(factor))[1] == {FAULTY_ID}
 
 
-@mark_open_bug("a site compares only some fields of its statistics with their limits")
 @pytest.mark.parametrize("field", ["row_count", "clipped_sum"])
 def test_an_oversized_statistic_is_flagged(tmp_path, field):
     def enlarge_field(_, result):
@@ -308,7 +307,6 @@ def test_an_oversized_statistic_is_flagged(tmp_path, field):
     assert run_faulty_round(federation, FAULTY_ID, transform_result=enlarge_field)[1] == {FAULTY_ID}
 
 
-@mark_open_bug("the key holders do not compare an envelope's encoder_weight with the plan")
 def test_an_oversized_encoder_weight_is_flagged(tmp_path):
     seal_envelopes, weights = envelopes.seal_envelopes, []
 

@@ -76,6 +76,7 @@ class Round:
                 tasks=tuple(counts),
                 ciphertext=ciphertext,
                 proof_claims=claims,
+                planned_weight=0.1,
             )
             for ciphertext in ciphertexts
         ]

@@ -31,7 +31,13 @@ def prove_values(name, values, exponent, dtype):
     trials = Trials(name, [claim.challenge], len(residues))
     selected = np.array([[trials.select_values(0, stream) for stream in streams[1:]]])
     opened, have_digests = open_claims(
-        trials, [claim], bounds[:1], holder_index=0, selected=selected, pad_streams=pad_streams[None, 1:]
+        trials,
+        [claim],
+        bounds[:1],
+        holder_index=0,
+        selected=selected,
+        pad_streams=pad_streams[None, 1:],
+        statements=[b""],
     )
     assert have_digests == [True]
     return check_bounds(opened, [claim], [exponent])[0], list(proof.choices), opened[0]

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from msgspec import UNSET, UnsetType
 
 from mtfed.codec.residues import Residues, compute_checksum
+from mtfed.learning.weights import compute_site_weight
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claims
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
@@ -80,13 +81,14 @@ class UpdateEnvelopes(Struct, frozen=True, array_like=True):
     ciphertexts: tuple[bytes, ...]
     proof_claims: dict[str, ProofClaim]
 
-    def select_envelope(self, receipt: Receipt, holder_index: int) -> Envelope:
+    def select_envelope(self, plan: RoundPlan, receipt: Receipt, holder_index: int) -> Envelope:
         return Envelope(
             site_id=receipt.site_id,
             update_digest=receipt.digest,
             tasks=receipt.summary.tasks,
             ciphertext=self.ciphertexts[holder_index],
             proof_claims=self.proof_claims,
+            planned_weight=compute_site_weight(plan, receipt),
         )
 
 

@@ -8,10 +8,11 @@ from dataclasses import dataclass
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from msgspec.structs import replace
 
 from mtfed.codec.residues import Residues, get_residue_type
 from mtfed.masking.range_proofs import create_proof, get_pad_terms
-from mtfed.masking.shares import generate_stream
+from mtfed.masking.shares import compute_stream_checksums, generate_stream
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.masking import (
@@ -74,6 +75,11 @@ def create_seeds() -> list[bytes]:
     return [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
 
 
+def encode_statement(classes: ClassCounts, encoder_part: EncoderPart) -> bytes:
+    """Return what all envelopes of an update must state alike. Each of its proofs commits to that."""
+    return encode((classes, encoder_part))
+
+
 def create_masks(
     terms: MaskingTerms,
     segments: Mapping[str, Residues],
@@ -90,8 +96,11 @@ def create_masks(
     Without `seeds` it draws new ones. No two different values may leave the site under the same seeds.
     """
     seeds = seeds or create_seeds()
+    statement = encode_statement(classes, encoder_part)
     masks = {
-        name: create_mask(terms, seeds, name, residues, bound_exponent=bound_exponents[name])
+        name: create_mask(
+            terms, seeds, name, residues, bound_exponent=bound_exponents[name], statement=statement
+        )
         for name, residues in segments.items()
     }
     ciphertexts = seal_envelopes(
@@ -108,7 +117,13 @@ def create_masks(
 
 
 def create_mask(
-    terms: MaskingTerms, seeds: Sequence[bytes], name: str, residues: Residues, *, bound_exponent: int
+    terms: MaskingTerms,
+    seeds: Sequence[bytes],
+    name: str,
+    residues: Residues,
+    *,
+    bound_exponent: int,
+    statement: bytes,
 ) -> SegmentMask:
     segment = terms.segments.get(name)
     if segment is None or (get_residue_type(segment.bits), segment.length) != (residues.dtype, len(residues)):
@@ -120,8 +135,10 @@ def create_mask(
         bound_exponent,
         streams=[stream[segment.packed_length :] for stream in (first, second, third)],
         pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in seeds],
+        statement=statement,
     )
-    return SegmentMask(first + second + third, proof, bounds)
+    checksums = compute_stream_checksums((first, second, third), segment).tobytes()
+    return SegmentMask(first + second + third, replace(proof, stream_checksums=checksums), bounds)
 
 
 def seal_envelopes(

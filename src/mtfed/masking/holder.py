@@ -1,6 +1,7 @@
 """A key holder's side of the protocol. Nothing here may be stored, so that no copy of a site can answer."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -9,13 +10,21 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from mtfed.codec.residues import Residues, get_residue_type
-from mtfed.masking.envelopes import open_envelope
+from mtfed.masking.envelopes import encode_statement, open_envelope
 from mtfed.masking.range_proofs import Trials, check_bounds, get_pad_terms, open_claims, validate_claim
-from mtfed.masking.shares import StreamBuffer, StreamGenerator, align_stream, create_share
+from mtfed.masking.shares import (
+    StreamBuffer,
+    StreamGenerator,
+    align_stream,
+    compute_stream_checksums,
+    create_share,
+    parse_stream_checksums,
+)
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
+    KEY_HOLDER_COUNT,
     Answer,
     ClassCounts,
     EncoderPart,
@@ -40,7 +49,10 @@ class _OpenedSegment(NamedTuple):
     site_id: str
     claim: ProofClaim
     bound: SecretBound
+    statement: bytes
     generators: Sequence[StreamGenerator]
+    checksums: Residues
+    """What the site states for the streams of `generators`."""
 
 
 def hash_sealed_set(update_digests: Iterable[Digest]) -> Digest:
@@ -89,17 +101,23 @@ class HeldRound:
     def _open_segments(self, envelope: Envelope, private_key: X25519PrivateKey) -> dict[str, _OpenedSegment]:
         """Record the site's weight and classes, or raise `FormatError` if the envelope is invalid."""
         contents, segments = open_envelope(self.terms, envelope, private_key), {}
+        if not math.isclose(contents.encoder_weight, envelope.planned_weight):
+            raise FormatError(f"the encoder_weight of site {envelope.site_id} is not that of the plan")
         self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
         if contents.encoder_part != "none" and not contents.classes.allows_single_site:
             self._smallest_encoder_sum = 2
         generators = list(map(StreamGenerator, contents.seeds))
+        statement = encode_statement(contents.classes, contents.encoder_part)
+        seed_indexes = [(self._index + offset) % KEY_HOLDER_COUNT for offset in (1, 2)]
         for name in {ENCODER_SEGMENT, *envelope.tasks}:
             self._classes[name].append(contents.classes)
             claim, bound = envelope.proof_claims.get(name), contents.bounds.get(name)
             if claim is None or bound is None:
                 raise FormatError(f"the envelope of site {envelope.site_id} lacks a range proof")
-            validate_claim(name, claim, bound, get_residue_type(self.terms.segments[name].bits).itemsize)
-            segments[name] = _OpenedSegment(envelope.site_id, claim, bound, generators)
+            dtype = get_residue_type(self.terms.segments[name].bits)
+            validate_claim(name, claim, bound, dtype.itemsize)
+            checksums = parse_stream_checksums(claim.stream_checksums, dtype)[seed_indexes]
+            segments[name] = _OpenedSegment(envelope.site_id, claim, bound, statement, generators, checksums)
         return segments
 
     def _add_streams(self, name: str, sites: Sequence[_OpenedSegment]) -> None:
@@ -108,9 +126,10 @@ class HeldRound:
         trials = Trials(name, [claim.challenge for claim in claims], segment.length - segment.packed_length)
         buffer = StreamBuffer(name, segment, row_count=_SEED_COUNT)
         pad_buffer = StreamBuffer(*get_pad_terms(name, segment), row_count=_SEED_COUNT)
-        if name not in self._sums:
-            self._sums[name] = np.zeros_like(buffer.streams)
-        sums, bounded = self._sums[name], buffer.streams[:, segment.packed_length : segment.length]
+        sums, bounded = (
+            np.zeros_like(buffer.streams),
+            buffer.streams[:, segment.packed_length : segment.length],
+        )
         selected, pad_streams = [], []
         for index, site in enumerate(sites):
             buffer.write_streams(site.generators)
@@ -118,6 +137,8 @@ class HeldRound:
             sums += buffer.streams
             selected.append(trials.select_values(index, bounded))
             pad_streams.append(pad_buffer.streams.copy())
+        self._check_streams(name, sites, sums)
+        self._sums[name] = sums + self._sums[name] if name in self._sums else sums
         opened, have_digests = open_claims(
             trials,
             claims,
@@ -125,6 +146,7 @@ class HeldRound:
             holder_index=self._index,
             selected=align_stream(np.array(selected), segment),
             pad_streams=np.array(pad_streams),
+            statements=[site.statement for site in sites],
         )
         are_proven = check_bounds(opened, claims, [site.bound.exponent for site in sites])
         for site, has_digests, is_proven in zip(sites, have_digests, are_proven, strict=True):
@@ -132,6 +154,22 @@ class HeldRound:
                 self._unreadable_sites.add(site.site_id)
             elif not is_proven:
                 self._out_of_range_sites.add(site.site_id)
+
+    def _check_streams(self, name: str, sites: Sequence[_OpenedSegment], sums: Residues) -> None:
+        """Find the sites whose masks are not their seeds' streams. One check of `sums` usually suffices."""
+        segment = self.terms.segments[name]
+
+        def has_checksums(streams: Residues, checksums: Residues) -> bool:
+            return np.array_equal(
+                compute_stream_checksums(align_stream(streams, segment), segment), checksums
+            )
+
+        if not has_checksums(sums, np.sum([site.checksums for site in sites], axis=0, dtype=sums.dtype)):
+            buffer = StreamBuffer(name, segment, row_count=_SEED_COUNT)
+            for site in sites:
+                buffer.write_streams(site.generators)
+                if not has_checksums(buffer.streams, site.checksums):
+                    self._unreadable_sites.add(site.site_id)
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""

@@ -56,10 +56,12 @@ def create_proof(
     *,
     streams: Sequence[Residues],
     pad_streams: Sequence[Residues],
+    statement: bytes = b"",
 ) -> tuple[RangeProof, list[SecretBound]]:
     """Prove the bound `2 ** exponent` of the unmasked `residues`, whose mask is the sum of `streams`.
 
-    Return the public part, and that of each key holder.
+    Return the public part, and that of each key holder. The digests also commit to `statement`, which the
+    secret openings hide.
     """
     dtype, trial_count = residues.dtype, _get_trial_count(name)
     width = _get_width(exponent, dtype.itemsize)
@@ -75,7 +77,7 @@ def create_proof(
     choices = (values + width // 2 + pads[trials.summed[0], 0] >= width).astype(np.uint8).tobytes()
     selected = np.array([[trials.select_values(0, stream) for stream in streams]])
     openings = [row.tobytes() for row in trials.open_values(selected, np.array([pad_streams]), [choices])[0]]
-    first, second, third = map(_compute_digest, openings)
+    first, second, third = (_compute_digest(opening + statement) for opening in openings)
     proof = RangeProof(masked_pads=masked_pads, choices=choices, opening_digests=(first, second, third))
     return proof, [SecretBound(exponent=exponent, missing_opening=opening) for opening in openings]
 
@@ -106,6 +108,7 @@ def create_claims(
             challenge=challenge,
             choices=proof.choices,
             opening_digests=proof.opening_digests,
+            stream_checksums=proof.stream_checksums,
             masked_opening=opening.tobytes(),
             exponent_limit=limit,
         )
@@ -131,6 +134,7 @@ def open_claims(
     holder_index: int,
     selected: Residues,
     pad_streams: Residues,
+    statements: Sequence[bytes],
 ) -> tuple[Residues, list[bool]]:
     """Unmask the trials with a key holder's two streams of each claim. See `Trials.open_values`.
 
@@ -139,9 +143,12 @@ def open_claims(
     openings = trials.open_values(selected, pad_streams, [claim.choices for claim in claims])
     indexes = [(holder_index + offset) % KEY_HOLDER_COUNT for offset in range(KEY_HOLDER_COUNT)]
     have_digests = [
-        list(map(_compute_digest, (bound.missing_opening, pair[0].tobytes(), pair[1].tobytes())))
+        [
+            _compute_digest(item + statement)
+            for item in (bound.missing_opening, *map(np.ndarray.tobytes, pair))
+        ]
         == [claim.opening_digests[index] for index in indexes]
-        for claim, bound, pair in zip(claims, bounds, openings, strict=True)
+        for claim, bound, pair, statement in zip(claims, bounds, openings, statements, strict=True)
     ]
     masked = _stack_rows([claim.masked_opening for claim in claims], openings.dtype)
     missing = _stack_rows([bound.missing_opening for bound in bounds], openings.dtype)

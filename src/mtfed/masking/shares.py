@@ -6,15 +6,19 @@ Galois ring, whose elements are pairs of residues. A share thus has the size of 
 """
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import DTypeLike
 
-from mtfed.codec.residues import Residues, count_zero_bits, get_residue_type
+from mtfed.codec.residues import Residues, compute_checksum, count_zero_bits, get_residue_type
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT, SegmentTerms
+
+STREAM_CHECKSUM_SIZE = 32
+"""In bytes. A key holder downloads three for each segment of each site."""
 
 _BLOCK_SIZE = 16
 """`update_into` needs this much space after its output."""
@@ -43,6 +47,23 @@ def align_stream(values: Residues, segment: SegmentTerms) -> Residues:
     """Shift `values` into the highest `segment.bits` of their type. It is linear, so it also aligns a sum."""
     shift = count_zero_bits(segment.bits)
     return values * values.dtype.type(1 << shift) if shift else values  # NumPy's shift is slower.
+
+
+def fold_checksum(checksum: Residues) -> Residues:
+    """Reduce a result of `compute_checksum` to `STREAM_CHECKSUM_SIZE` bytes. It stays linear."""
+    return np.asarray(checksum.reshape(-1, STREAM_CHECKSUM_SIZE // checksum.itemsize).sum(0, checksum.dtype))
+
+
+def compute_stream_checksums(streams: Iterable[Residues], segment: SegmentTerms) -> Residues:
+    """Return a row for each of the aligned `streams`, or of their sums."""
+    return np.array([fold_checksum(compute_checksum(stream[: segment.length])) for stream in streams])
+
+
+def parse_stream_checksums(data: bytes, dtype: DTypeLike) -> Residues:
+    """Return a row for each seed, or raise `FormatError`."""
+    if len(data) != (size := KEY_HOLDER_COUNT * STREAM_CHECKSUM_SIZE):
+        raise FormatError(f"stream_checksums has {len(data)} bytes, expected {size}")
+    return np.frombuffer(data, dtype).reshape(KEY_HOLDER_COUNT, -1)
 
 
 class StreamGenerator:

@@ -135,6 +135,8 @@ class RangeProof(Struct, frozen=True, kw_only=True):
     """For each trial that opens a sum, the index of its pad."""
     opening_digests: tuple[bytes, bytes, bytes]
     """The hashes of what the streams of each seed add to the opened values."""
+    stream_checksums: bytes = b""
+    """Those of each seed's whole stream, of which the trials open only a part. Update format 6 has none."""
 
 
 class ProofClaim(Struct, frozen=True, kw_only=True):
@@ -143,6 +145,7 @@ class ProofClaim(Struct, frozen=True, kw_only=True):
     challenge: bytes
     choices: bytes
     opening_digests: tuple[bytes, bytes, bytes]
+    stream_checksums: bytes
     masked_opening: bytes
     exponent_limit: Count
 
@@ -156,6 +159,8 @@ class Envelope(Struct, frozen=True, kw_only=True):
     ciphertext: bytes
     """The `EnvelopeContents`, encrypted with HPKE."""
     proof_claims: dict[SegmentName, ProofClaim]
+    planned_weight: NonNegative
+    """The plan's `EnvelopeContents.encoder_weight` for `tasks`."""
 
 
 class Answer(Struct, frozen=True, kw_only=True):

@@ -331,7 +331,9 @@ class InProcessFederation:
                 break
             held_round = self._key_rings[site_id].accept_terms(terms)
             assert held_round is not None, f"round {terms.round_number} is not the last one that opened"
-            held_round.add_envelopes(parts.select_envelope(receipt, index) for receipt, parts in envelopes)
+            held_round.add_envelopes(
+                parts.select_envelope(update_sum.plan, receipt, index) for receipt, parts in envelopes
+            )
             payload = encode(held_round.answer_round(hash_sealed_set(receipt.digest for receipt in receipts)))
             summary = validate_answer(terms, receipts, site_id=site_id, payload=payload)
             answers.append(_store_payload(blobs, terms.round_number, site_id, payload, summary))

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec import UNSET
@@ -18,6 +18,7 @@ from mtfed.codec.residues import (
 from mtfed.codec.subspace import TAIL_TENSOR, reduce_layout
 from mtfed.masking.envelopes import create_masks
 from mtfed.masking.range_proofs import validate_proof
+from mtfed.masking.shares import fold_checksum, parse_stream_checksums
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
@@ -33,6 +34,7 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 from mtfed.tasks.statistics import TaskStatistics, flatten_statistics
 from mtfed.updates.assignments import get_member
+from mtfed.updates.field_limits import FieldLimits
 from mtfed.updates.limits import compute_bound_exponent
 from mtfed.updates.segments import Segments, SegmentSpec, UpdateCodec, Values
 
@@ -54,6 +56,7 @@ class TrainingResult:
     """A bound on the RMS of `coefficients` without their noise, in step scales. It stays at the site."""
     largest_noise_rms: float = math.inf
     """The same for their noise."""
+    field_limits: FieldLimits = field(default_factory=dict)
     is_scaled_down: bool = False
     release_cost: float = 0.0
     """The cost of the release under a privacy budget from which it derives. The upload must claim it."""
@@ -254,6 +257,10 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
                 update.mask_checksums.get(name) if plan.masking else bytes(offset.nbytes)
             ):
                 raise FormatError(f"the segment of {name or 'the encoder'} has changed since its encoding")
+            if plan.masking:
+                checksums = parse_stream_checksums(update.range_proofs[name].stream_checksums, residues.dtype)
+                if np.any(checksums.sum(0, residues.dtype) != fold_checksum(offset)):
+                    raise FormatError(f"the mask of {name or 'the encoder'} is not the sum of its streams")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=update.tasks, is_scaled_down=update.is_scaled_down or UNSET)

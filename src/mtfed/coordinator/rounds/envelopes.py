@@ -79,7 +79,10 @@ class EnvelopeRelay:
         except RoundRefusedError as error:  # The leader finds that too, once the round is sealed.
             raise UnavailableError(str(error)) from error
         collected = itertools.takewhile(lambda receipt: receipt.site_id in collection.envelopes, receipts)
-        return [collection.envelopes[item.site_id].select_envelope(item, index) for item in collected]
+        return [
+            collection.envelopes[item.site_id].select_envelope(collection.plan, item, index)
+            for item in collected
+        ]
 
 
 def _limit_batch_size(envelopes: list[Envelope]) -> list[Envelope]:

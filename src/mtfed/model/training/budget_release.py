@@ -32,6 +32,7 @@ from mtfed.model.training import budget_bias
 from mtfed.model.training.budget_statistics import add_noisy_statistics, sum_head_terms
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sum_gradients
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
+from mtfed.model.training.field_limits import limit_mean_error, limit_subject_sum
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound
 from mtfed.model.training.local_round import LocalRound, RoundContext
 from mtfed.model.training.subject_rows import (
@@ -105,6 +106,7 @@ class BudgetRelease:
                 groups[item.task, item.group or item.field].append(item)
             else:
                 store_sum(context, item, np.zeros(item.terms.shape[1]))
+                limit_subject_sum(context, item)
         paid_sums = [item for items in groups.values() for item in items]
         if subspace is None and not paid_sums:
             return create_untrained_result(context.statistics)
@@ -122,11 +124,18 @@ class BudgetRelease:
         for item, values in zip(paid_sums, noisy_parts, strict=True):
             unit = item.bound / factor
             store_sum(context, item, unit * values, noise_scale=unit * released.noise_scale)
+            limit_subject_sum(context, item, noise_scale=unit * released.noise_scale)
             if item.field == budget_bias.FIELD_NAME:
                 budget_bias.reweight_mean_error(
                     context,
                     item,
                     unit * values,
+                    noise_scale=unit * released.noise_scale,
+                    subject_count=self._subject_counts[item.task],
+                )
+                limit_mean_error(
+                    context,
+                    item,
                     noise_scale=unit * released.noise_scale,
                     subject_count=self._subject_counts[item.task],
                 )

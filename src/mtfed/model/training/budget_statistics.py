@@ -9,6 +9,12 @@ from torch import Tensor
 from mtfed.learning import budget_weights
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.training.clipped_gradients import PublicHeads, sanitize_values
+from mtfed.model.training.field_limits import (
+    count_training_subjects,
+    limit_head_sums,
+    limit_weight_terms,
+    set_field_limit,
+)
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.joint_bound import sum_clipped_terms
 from mtfed.model.training.local_round import RoundContext
@@ -143,6 +149,18 @@ def add_noisy_statistics(
         curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
         step = -error_unit * terms["head"]["gradient"][-1] / curvature
         terms["training_delta"][-1] = weight * count * step.clip(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+
+    # The limits stay at the site, so they can use the exact count. `sums` has these multiples of both parts.
+    term_count = factor * gain * count / current_count * count_training_subjects(context, name)
+    term_noise = math.hypot(factor * gain * noise_scale, missing_scale)
+    limit_head_sums(context, name, subject_count=term_count, noise_scale=term_noise)
+    limit_weight_terms(context, name, subject_count=count, noise_scale=noise_scale)
+    set_field_limit(context, name, "subject_count", weight * count)
+    set_field_limit(context, name, "excess_noise_variance", (noise_limit / NOISE_SCALE) ** 2)
+    row_limit = weight * count * max(row_ratio, 1) + row_ratio * _MAXIMUM_RELATIVE_ROW_COUNT * term_count
+    set_field_limit(context, name, "row_count", row_limit, row_ratio * term_noise / _ROW_COUNT_FACTOR)
+    error_noise = unit * math.hypot(term_noise, share * ratio)
+    set_field_limit(context, name, "squared_error_sum", error_limit**2 * term_count, error_noise)
 
 
 def _estimate_growth(context: RoundContext, sums: Doubles, count: float, noise_scale: float) -> float:

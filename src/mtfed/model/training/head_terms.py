@@ -32,7 +32,7 @@ _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
 _MAXIMUM_NORM = 4
-_NORM_BOUND = NORM_FACTOR * _MAXIMUM_NORM
+NORM_BOUND = NORM_FACTOR * _MAXIMUM_NORM
 _GRADIENT_BOUND = math.hypot(1, BIAS_INPUT)
 """The norm of the gradient of one row with an error of 1."""
 
@@ -119,7 +119,7 @@ def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -
     squares. The step then removes an error of any size, and not just the part that is within the bound.
     """
     ratios = (gradients.norm(dim=1, keepdim=True) / _GRADIENT_BOUND).clamp(min=1)
-    gradients, norms = gradients / ratios, norms.clamp(2 * NORM_FACTOR - _NORM_BOUND, _NORM_BOUND)
+    gradients, norms = gradients / ratios, norms.clamp(2 * NORM_FACTOR - NORM_BOUND, NORM_BOUND)
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
     return [gradients, curvatures / divisors, norms], ratios - 1

@@ -20,6 +20,7 @@ from mtfed.protocol.validation import Baseline
 from mtfed.tasks.statistics import TaskStatistics
 from mtfed.tasks.task_type import Labels
 from mtfed.updates.encoding import TrainingResult
+from mtfed.updates.field_limits import FieldLimits
 
 _Result = TypeVar("_Result")
 
@@ -84,6 +85,8 @@ class RoundContext:
     """See `OutputSplitter.list_interval_labels`."""
     task_validation_counts: Mapping[str, int]
     """`OutputSplitter.count_task_subjects` of the validation subjects."""
+    validation_counts: Mapping[str, int]
+    """The subjects with a label in `dataset.validation`."""
     sampler: RowSampler
     features: TrainingFeatures
     """In these two, one subject affects the others. A `SubjectSum` takes its rows from `subject_rows`."""
@@ -95,6 +98,8 @@ class RoundContext:
     """For each task of the directive's `loss_weights`."""
     cached_results: dict[object, Any] = field(repr=False)
     """They last as long as the trainer and its data."""
+    field_limits: FieldLimits = field(default_factory=dict)
+    """Each part states those of its fields."""
 
     def compute_once(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         """Return `function(dataset.training, *arguments)`, which is too slow to repeat in each round."""

@@ -11,6 +11,7 @@ from torch import Tensor
 from mtfed.codec import Vector
 from mtfed.codec.subspace import reduce_layout
 from mtfed.model.training.anchors import AnchorLoss
+from mtfed.model.training.field_limits import limit_head_statistics
 from mtfed.model.training.head_noise import add_head_noise
 from mtfed.model.training.head_statistics import (
     EmbeddingCache,
@@ -81,6 +82,7 @@ def train_locally(
         add_head_statistics(context, name, rows, tasks[index], heads.heads[index])
         if context.minimum_subject_count:
             add_head_noise(context, name, rows, tasks[index], heads.compute_step_bounds(index))
+        limit_head_statistics(context, name, rows, tasks[index].error_limit)
     if cache.row_count >= _LARGE_SAMPLE_SIZE:
         release_free_memory()
     return result

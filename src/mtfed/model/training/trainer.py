@@ -13,6 +13,7 @@ from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.training.budget_release import BudgetRelease
 from mtfed.model.training.comparison_terms import compute_comparison_sums
 from mtfed.model.training.event_time_terms import compute_event_time_sums
+from mtfed.model.training.field_limits import limit_other_fields, limit_subject_sum
 from mtfed.model.training.held_out_sums import compute_finishing_sums, compute_path_sums
 from mtfed.model.training.label_scale_terms import compute_label_scale_sums
 from mtfed.model.training.local_round import LocalRound, RoundContext
@@ -78,6 +79,10 @@ class LocalTrainer:
     def set_dataset(self, dataset: SiteDataset) -> None:
         """Train on `dataset`, which differs from the initial one only in the censored rows that count."""
         self._dataset = dataclasses.replace(dataset, validation=limit_subjects(dataset.validation))
+        self._validation_counts = {
+            name: self._dataset.validation.count_subjects(~np.isnan(labels))
+            for name, labels in self._dataset.validation.labels.items()
+        }
         self._cached_results: dict[object, Any] = {}
         self._sampler = RowSampler(
             dataset.training,
@@ -94,7 +99,14 @@ class LocalTrainer:
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
         """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
-        encoder, context = self._encoder, self._create_context(inputs)
+        context = self._create_context(inputs)
+        result = self._compute_result(context)
+        for name in context.statistics:
+            limit_other_fields(context, name)
+        return dataclasses.replace(result, field_limits=context.field_limits)
+
+    def _compute_result(self, context: RoundContext) -> TrainingResult:
+        encoder, inputs = self._encoder, context.inputs
         with encoder.report_batches(inputs.report_progress):
             if self._budget is not None:
                 with encoder.isolate_rows():
@@ -117,6 +129,7 @@ class LocalTrainer:
             initial_training=self._initial_training,
             interval_labels=self._interval_labels,
             task_validation_counts=self._task_validation_counts,
+            validation_counts=self._validation_counts,
             sampler=self._sampler,
             features=self._features,
             secret_seed=self._secret_seed,
@@ -137,7 +150,7 @@ def _send_path_sums(context: RoundContext, subspace: Subspace) -> set[tuple[str,
         return set()
     items = list(compute_path_sums(context, includes_residuals=False))
     for item in items:
-        store_sum(context, item, item.sum_terms())
+        _store_exact_sum(context, item)
     size = reduce_layout(context.encoder.layout, subspace).parameter_count
     context.inputs.send_paths(
         TrainingResult(
@@ -153,11 +166,16 @@ def _add_sums_and_reports(context: RoundContext, sent_fields: Collection[tuple[s
     has_residual = any(state.residual_annealing for state in context.directive.path_states.values())
     for item in _compute_sums(context, skips_paths=bool(sent_fields) and not has_residual):
         if (item.task, item.field) not in sent_fields:
-            store_sum(context, item, item.sum_terms())
+            _store_exact_sum(context, item)
     if context.reports_metrics:
         update_baselines(context)
         add_validation_statistics(context)
         add_revision_flags(context)
+
+
+def _store_exact_sum(context: RoundContext, item: SubjectSum) -> None:
+    store_sum(context, item, item.sum_terms())
+    limit_subject_sum(context, item)
 
 
 def _compute_sums(context: RoundContext, *, skips_paths: bool = False) -> list[SubjectSum]:

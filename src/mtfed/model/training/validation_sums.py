@@ -11,7 +11,7 @@ from mtfed.model.losses import TaskLoss
 from mtfed.model.noise import KeyedNoise
 from mtfed.tasks.metrics import Values, count_pairs
 
-_REPORTED_LOGIT_LIMIT = 10.0
+REPORTED_LOGIT_LIMIT = 10.0
 _MAXIMUM_FLIP_PROBABILITY = 0.2
 _LABEL_NOISE_SCALE = 0.5
 
@@ -44,7 +44,7 @@ def _sum_binary_rows(
     task_loss: TaskLoss, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
     targets = rows.labels if subject_noise is None else _randomize_labels(rows, subject_noise)
-    logits = torch.tensor(rows.outputs).clamp(-_REPORTED_LOGIT_LIMIT, _REPORTED_LOGIT_LIMIT)
+    logits = torch.tensor(rows.outputs).clamp(-REPORTED_LOGIT_LIMIT, REPORTED_LOGIT_LIMIT)
     pair_weight, concordance = count_pairs(rows.outputs, targets, rows.weights, rows.subject_indexes)
     other_subject_count = max(rows.subject_count - 1, 1)
     return {

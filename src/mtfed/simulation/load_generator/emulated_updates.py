@@ -17,7 +17,7 @@ from mtfed.codec.residues import (
     count_zero_bits,
     pack_residues,
 )
-from mtfed.masking.envelopes import SegmentMask, create_mask, create_seeds, seal_envelopes
+from mtfed.masking.envelopes import SegmentMask, create_mask, create_seeds, encode_statement, seal_envelopes
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.masking import ENCODER_SEGMENT, ClassCounts, EncoderPart, MaskingTerms
@@ -69,7 +69,7 @@ class UpdateFactory:
                 step_scales=step_scales,
                 site_id=site.site_id,
             )
-        shared = {name: self._get_segment(codec, terms, name) for name in ("", *assignment.task_shares)}
+        shared = {name: self._get_segment(codec, terms, name, part) for name in ("", *assignment.task_shares)}
         envelopes = seal_envelopes(
             terms,
             self._seeds,
@@ -91,14 +91,21 @@ class UpdateFactory:
         )
         return encode(update)
 
-    def _get_segment(self, codec: UpdateCodec, terms: MaskingTerms, name: str) -> _MaskedZeros:
+    def _get_segment(
+        self, codec: UpdateCodec, terms: MaskingTerms, name: str, part: EncoderPart
+    ) -> _MaskedZeros:
         if self._terms is None or self._terms.round_number != terms.round_number:
             self._terms, self._segments = terms, {}
             self._seeds = create_seeds()
         if name not in self._segments:
             zeros = _create_zeros(codec.get_segment(name))
             mask = create_mask(
-                terms, self._seeds, name, zeros, bound_exponent=1 + count_zero_bits(terms.segments[name].bits)
+                terms,
+                self._seeds,
+                name,
+                zeros,
+                bound_exponent=1 + count_zero_bits(terms.segments[name].bits),
+                statement=encode_statement(ClassCounts(), part),
             )
             masked = pack_residues(zeros + mask.residues, terms.segments[name].bits)
             self._segments[name] = _MaskedZeros(masked, mask, compute_checksum(mask.residues).tobytes())

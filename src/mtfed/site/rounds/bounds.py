@@ -2,7 +2,8 @@
 
 Training ends with `clip_deltas`, so a correct result is within every limit. Parts that exceed one after that
 show a fault, and are divided by an estimate of its factor. Leaving the update out would lose the site's data,
-which may be most of a task's.
+which may be most of a task's. A statistic that still exceeds its `FieldLimits` has no such estimate, and a
+value at its limit would still ruin the head, so the site refuses that result.
 """
 
 import math
@@ -28,6 +29,7 @@ from mtfed.tasks.statistics import (
     list_outputs,
 )
 from mtfed.updates.encoding import TrainingResult, measure_residues
+from mtfed.updates.field_limits import list_oversized_fields
 from mtfed.updates.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
 
 _FIRST_ROUND_FACTOR = 8
@@ -39,6 +41,10 @@ _TRAINING_DELTA_LIMIT = 1.4
 """For each subject and local step, at a `head_learning_rate` of 1."""
 _TRAINING_NOISE_LIMIT = 32
 """About twice the largest noise of one step's weights, at a rate, a curvature and a norm of 1."""
+
+
+class OversizedStatisticError(FormatError):
+    """A result exceeds one of its `field_limits`."""
 
 
 @dataclass(frozen=True)
@@ -92,6 +98,9 @@ def bound_result(
     """Return a copy of `result` that the coordinator accepts, or raise `FormatError` if it is corrupt."""
     if assignment.code is not None:
         result = _repair_result(layout, assignment, result, subject_counts)
+    if oversized_fields := list_oversized_fields(result.tasks, result.field_limits):
+        output, path = oversized_fields[0]
+        raise OversizedStatisticError(f"the statistic {path} of {output} exceeds the limit of any valid data")
     tasks, coefficients = _copy_values(result)
     for name, size in measure_residues(layout, assignment, result).items():
         if size > (limit := compute_residue_limit(assignment, name)):

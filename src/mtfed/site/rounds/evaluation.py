@@ -27,6 +27,7 @@ from mtfed.model.inference.recalibration import count_minority_subjects
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.protocol.errors import DataError, DataWarning, UnavailableError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.outputs import list_output_names
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.data_access import DataAccess
@@ -39,6 +40,7 @@ from mtfed.tasks import TaskType, create_task_type
 from mtfed.tasks.score_counts import EVALUATION_FIELD, EVALUATION_LENGTH, PART_VARIANCE, count_rows
 from mtfed.tasks.statistics import Doubles, list_outputs
 from mtfed.updates.encoding import TrainingResult
+from mtfed.updates.field_limits import compute_field_limit
 
 _Counts = dict[tuple[str, int], Doubles]
 """By task and output."""
@@ -68,6 +70,8 @@ class SiteEvaluator:
         self._scored_inputs: object = None
         self._scored_parts: list[Vector] = []
         """The outputs of the first held-out rows."""
+        self._subject_count = 0
+        """The held-out subjects of the last counts."""
 
     def add_counts(
         self,
@@ -102,7 +106,9 @@ class SiteEvaluator:
             is_pending = isinstance(error.__cause__, UnavailableError)
             _logger.warning("no counts for version %s: %s", assignment.evaluated_version, error)
         counts, budget_variance = (release.counts, release.variance) if release else ({}, 0.0)
+        limits = dict(result.field_limits)
         for task, statistics in result.tasks.items():
+            names = list_output_names(task, statistics.size)
             for index, output in enumerate(list_outputs(statistics)):
                 has_counts = (task, index) in counts
                 values, variance = (
@@ -116,7 +122,10 @@ class SiteEvaluator:
                     values = values + draw_noise(key, values, assignment.round_number, share_count)
                     variance += 3 * PART_VARIANCE / share_count
                 output[EVALUATION_FIELD] = [has_counts, is_pending, variance, *values]
-        return result
+                largest_sum = 2 + variance + math.sqrt(2) * self._subject_count * has_counts
+                limit = compute_field_limit(largest_sum, math.sqrt(variance), _VALUE_COUNT)
+                limits[names[index], EVALUATION_FIELD] = limit
+        return replace(result, field_limits=limits)
 
     def _release_counts(
         self,
@@ -196,6 +205,7 @@ class SiteEvaluator:
         if not np.isfinite(all_outputs).all():
             raise DataError("the version's output is NaN or infinite for a row")
         task_outputs = split_columns(all_outputs, model, tasks)
+        self._subject_count = len(dataset.subject_index)
         protected_tasks, counts = trainer.list_protected_tasks(assignment), {}
         unlabelled = np.full(dataset.row_count, np.nan, np.float32)
         dataset = replace(dataset, labels={name: dataset.labels.get(name, unlabelled) for name in tasks})

@@ -30,7 +30,7 @@ from mtfed.site.privacy_ledger import (
     PrivacyLedger,
 )
 from mtfed.site.rounds.admission import Admission
-from mtfed.site.rounds.bounds import bound_result, clip_deltas
+from mtfed.site.rounds.bounds import OversizedStatisticError, bound_result, clip_deltas
 from mtfed.site.rounds.declines import DeclineError, translate_errors
 from mtfed.site.rounds.permitted_data import PermittedData, load_permitted_data
 from mtfed.site.schema_history import record_accepted_mapping, record_schema
@@ -38,6 +38,9 @@ from mtfed.site.state import SiteState
 from mtfed.site.versions.anchors import select_anchor_models
 from mtfed.updates.encoding import TrainingResult, encode_update
 from mtfed.updates.limits import compute_delta_limit
+
+_MAXIMUM_OVERSIZED_COUNT = 2
+"""After this many oversized results a trainer declines every round. Its fault also gives values in range."""
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +62,7 @@ class SiteTrainer:
         self._is_encoder_checked = False
         self._repeated_round = 0
         """The last round that raised `WithheldTaskError`. Its labels are not checked a second time."""
+        self._oversized_messages: list[str] = []
         self._split_inputs: tuple[Mapping[str, SurvivorWeights], str | None] = ({}, None)
         self._label_counts = data.label_counts
         self._subject_counts = data.label_counts | data.admission.noisy_counts
@@ -125,6 +129,9 @@ class SiteTrainer:
         from mtfed.model.training.local_round import LocalRound
         from mtfed.model.training.optimizer import compute_largest_step_sum
 
+        if len(self._oversized_messages) >= _MAXIMUM_OVERSIZED_COUNT:
+            message = f"{self._oversized_messages[-1]}; check the installation, and restart the site"
+            raise DeclineError(DeclineReason.UPDATE_REFUSED, message)
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         output_assignment = msgspec.structs.replace(
             assignment, directive=self._splitter.split_directive(assignment.directive)
@@ -268,10 +275,15 @@ class SiteTrainer:
         counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
         seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
         with translate_errors(DeclineReason.TRAINING_ERROR):
+            try:
+                result = bound_result(self.definition.layout, assignment, result, self._subject_counts)
+            except OversizedStatisticError as error:
+                self._oversized_messages.append(str(error))
+                raise DeclineError(DeclineReason.UPDATE_REFUSED, str(error)) from error
             return encode_update(
                 self.definition.layout,
                 assignment,
-                bound_result(self.definition.layout, assignment, result, self._subject_counts),
+                result,
                 site_id=site_id,
                 classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),
