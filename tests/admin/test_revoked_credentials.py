@@ -18,7 +18,7 @@ from mtfed.site.commands.enrollment import enroll_site, read_invitation
 from mtfed.storage import records, sqlite
 from tests.admin.commands import read_json, run_command
 from tests.admin.test_site_keys import restore_backup
-from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
+from tests.support.open_bugs import check_setup, create_open_case
 
 OPERATOR = "--admin-directory", "staff"
 
@@ -235,16 +235,38 @@ async def test_a_thief_keeps_no_account_by_reviving_or_hiding_it(cluster, tmp_pa
         assert await read_json("admin", "user", "list") == {}
 
 
-@mark_open_bug("a record of release 0.5.0 does not name the inviter")
+async def remove_inviters(cluster):
+    """Store the sites' records as release 0.5.0 did."""
+    await (replica := cluster.replicas["replica-1"]).kill()
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        for entry in (await store.get_range(records.SITE_PREFIX)).entries:
+            site = replace(decode(entry.value, records.SiteRecord), inviter_token_hash=None)
+            await store.commit_transaction(conditions={}, puts={entry.key: encode(site)})
+    await replica.start()
+
+
 async def test_a_revoked_operators_invitation_of_release_050_enrolls_no_site(
     cluster, enroll_with_invitation, tmp_path
 ):
-    invitation, replica = await invite_site(tmp_path, "alpha", *OPERATOR), cluster.replicas["replica-1"]
-    await replica.kill()
-    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
-        (entry,) = (await store.get_range(records.SITE_PREFIX)).entries
-        site = replace(decode(entry.value, records.SiteRecord), inviter_token_hash=None)
-        await store.commit_transaction(conditions={}, puts={entry.key: encode(site)})
-    await replica.start()
+    invitation = await invite_site(tmp_path, "alpha", *OPERATOR)
+    await remove_inviters(cluster)
     await run_command("admin", "user", "revoke", "staff")
     assert not await is_accepted(enroll_with_invitation(invitation, "alpha"))
+
+
+async def test_a_revocation_voids_only_that_operators_invitations_of_release_050(
+    cluster, enroll_with_invitation, tmp_path
+):
+    """The history truncates the long list of sites before it names `last`."""
+    await run_command("admin", "user", "add", "other", "--role", "operator", "--output-directory", "other")
+    invitations = {"earlier": await invite_site(tmp_path, "earlier")}
+    site_ids = ["replaced", *(f"{index:060}" for index in range(140)), "last"]
+    await run_command("admin", "invite", *site_ids, "--output-directory", "bulk", *OPERATOR)
+    invitations["last"] = read_invitation(tmp_path / "bulk/last.invitation.json")
+    invitations["replaced"] = await invite_site(tmp_path, "replaced", "--admin-directory", "other")
+    await remove_inviters(cluster)
+    await run_command("admin", "user", "revoke", "staff")
+    outcomes = {
+        name: await is_accepted(enroll_with_invitation(item, name)) for name, item in invitations.items()
+    }
+    assert outcomes == {"earlier": True, "last": False, "replaced": True}

@@ -14,7 +14,7 @@ from typing import Literal
 from mtfed.admin.client import AdminClient, UnknownOutcomeError, validate_new_name
 from mtfed.admin.directory import AdminDirectory, create_token, hash_token
 from mtfed.admin.provisioning import stage_directories
-from mtfed.admin.revocations import OperatorDirectory
+from mtfed.admin.revocations import OperatorDirectory, list_valid_invitations, lock_invitations
 from mtfed.protocol import accounts
 from mtfed.protocol.accounts import Account, Accounts, Author, ChangeRecord
 from mtfed.protocol.base import Name, Struct, encode
@@ -27,6 +27,8 @@ from mtfed.protocol.roles import Role
 from mtfed.protocol.trust import TrustChain
 from mtfed.storage import records, seed
 from mtfed.storage.files import remove_path, write_atomically
+
+_INVITED_PREFIX = "invited "
 
 
 class _IssuedAccount(Struct, frozen=True, kw_only=True):
@@ -83,6 +85,39 @@ async def revoke_user(client: AdminClient, name: str) -> None:
     write_atomically(_get_marker_path(client.directory, users[name].token_hash, "revoked"), b"")
     request = accounts.RevokeUserRequest(name=name, token_hash=users[name].token_hash)
     await client.execute_command(accounts.REVOKE_USER, request)
+
+
+async def void_unattributed_invitations(client: AdminClient, name: str) -> list[str]:
+    """Void the unused invitations that `name` has issued under release 0.5.0 or earlier. Return their sites.
+
+    Their records name no account, so the history of changes decides whose they are.
+    """
+    account = (await list_accounts(client)).get(name)
+    if account is None or account.role is not Role.OPERATOR:
+        return []
+    async with lock_invitations(client.directory):
+        dump = await client.dump_metadata()
+        own_hashes = {None, *(item.token_hash for item in list_valid_invitations(client.directory))}
+        changes = [item for item in seed.list_changes(dump) if item.description.startswith(_INVITED_PREFIX)]
+        site_ids = [
+            site_id
+            for site_id, site in seed.get_sites(dump).items()
+            if site.unused_token_hash not in own_hashes
+            and site.inviter_token_hash is None
+            and _may_be_last_inviter(name, site_id, changes)
+        ]
+        for site_id in site_ids:
+            await client.void_invitation(site_id)
+    return site_ids
+
+
+def _may_be_last_inviter(name: str, site_id: str, invitations: Sequence[ChangeRecord]) -> bool:
+    """A truncated description can omit any site."""
+    for change in reversed(invitations):
+        is_named = f", {site_id}, " in f", {change.description.removeprefix(_INVITED_PREFIX)}, "
+        if is_named or (change.author.user == name and change.description.endswith(" ...")):
+            return change.author.user == name
+    return False
 
 
 async def revoke_foreign_users(client: AdminClient) -> list[str]:

@@ -73,12 +73,18 @@ def revoke_user(
 ) -> None:
     """Make every replica refuse a user's token and unused invitations. The user's other changes stay."""
     from mtfed.admin import accounts
+    from mtfed.admin.client import AdminClient
 
-    run_with_client(admin_directory, lambda client: accounts.revoke_user(client, name), reason=reason)
+    async def revoke_access(client: AdminClient) -> list[str]:
+        # The account ends last, so that an interrupted command can be repeated.
+        site_ids = await accounts.void_unattributed_invitations(client, name)
+        await accounts.revoke_user(client, name)
+        return site_ids
+
+    site_ids = run_with_client(admin_directory, revoke_access, reason=reason)
     print_line(f"Revoked {name}, and each unused invitation that this user has issued.")
-    print_line(
-        "One that release 0.5.0 or earlier has stored ends only with `mtfed coordinator rotate-token`."
-    )
+    if site_ids:
+        print_line(f"Those from release 0.5.0 or earlier were for: {', '.join(site_ids)}")
     print_line(f"That user's changes: mtfed admin history --user {shlex.quote(name)}")
 
 
