@@ -37,6 +37,7 @@ from tests.admin.commands import (
 )
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
+from tests.support.open_bugs import create_open_case
 
 COMMANDS = ("rotate-authority", "rotate-signing-key", "rotate-token")
 
@@ -262,17 +263,37 @@ async def test_the_token_alone_changes_no_credential(start_cluster):
             await cluster.admin.call_endpoint(endpoint, message)
 
 
-def test_a_former_authority_cannot_extend_the_chain():
-    def create_record(generation, authority, *signers):
-        record = trust.TrustRecord(
-            generation=generation,
-            ca_certificate=authority.serialize_certificate().decode(),
-            public_key=bytes(32),
-        )
-        return replace(
-            record, signatures=tuple(signer.sign_statement(record.create_statement()) for signer in signers)
-        )
+def create_record(generation, authority, *signers):
+    record = trust.TrustRecord(
+        generation=generation,
+        ca_certificate=authority.serialize_certificate().decode(),
+        public_key=bytes(32),
+    )
+    return replace(
+        record, signatures=tuple(signer.sign_statement(record.create_statement()) for signer in signers)
+    )
 
+
+@pytest.mark.parametrize(
+    "is_thief_first",
+    [False, create_open_case(True, reason="both chains have the pinned authority's signature")],
+)
+def test_a_site_follows_the_administrators_rotation_of_a_stolen_authority(is_thief_first):
+    stolen, trusted = CertificateAuthority.create_root("test"), None
+    genuine, forged = (
+        create_record(1, successor, stolen, successor)
+        for successor in (stolen.create_successor(), stolen.create_successor())
+    )
+    for record in (forged, genuine) if is_thief_first else (genuine, forged):
+        trusted = trust.follow_chain(
+            trust.TrustChain(records=(record,)),
+            trusted=trusted,
+            ca_certificate=stolen.serialize_certificate().decode(),
+        )
+    assert trusted == genuine
+
+
+def test_a_former_authority_cannot_extend_the_chain():
     former = CertificateAuthority.create_root("test")
     current = former.create_successor()
     rotated = create_record(1, current, former, current)

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 import sys
+import tomllib
 
 import pytest
 from msgspec.structs import replace
@@ -23,6 +25,7 @@ from mtfed.site.commands.enrollment import read_invitation
 from mtfed.storage.records import ROUND_KEY
 from mtfed.storage.seed import get_round, get_sites
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
+from tests.support.open_bugs import create_open_case
 
 
 @pytest.fixture
@@ -321,6 +324,24 @@ async def test_a_restore_refuses_a_truncated_record(cluster):
                 accepted_prefixes.append(record[:size])
         path.write_bytes(record)
     assert accepted_prefixes == []
+
+
+@pytest.mark.parametrize(
+    "is_truncated", [False, create_open_case(True, reason="that release can have written the same bytes")]
+)
+async def test_a_revocation_of_release_040_holds_without_its_last_line(cluster, is_truncated):
+    """That release wrote no checksum."""
+    admin = AdminDirectory(cluster.admin_directory)
+    await cluster.admin.invite_site("alpha")
+    dump = await cluster.admin.dump_metadata()
+    await cluster.admin.revoke_site("alpha")
+    for path in (*admin.invitation_directory.glob("*.toml"), *admin.revocation_directory.glob("*.toml")):
+        record = tomllib.loads(path.read_text()) | {"format_version": 2}
+        names = ["format_version", "site_id", "round_number", "token_hash"]
+        if is_truncated and path.parent == admin.revocation_directory:
+            names.pop()
+        path.write_text("".join(f"{name} = {json.dumps(record[name])}\n" for name in names))
+    assert await is_revoked_by_restore(cluster, dump)
 
 
 async def test_a_revocation_that_meets_two_corrupt_records_follows_the_invitation(cluster):

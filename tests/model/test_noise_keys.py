@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.tasks.statistics import flatten_statistics
+from mtfed.tasks.statistics import NOISE_SCALE, flatten_statistics
 from tests.model.training_setup import (
     create_directive,
     create_round,
@@ -14,6 +14,7 @@ from tests.model.training_setup import (
     create_trainer,
     define_federation,
 )
+from tests.support.open_bugs import create_open_case, mark_open_bug
 
 
 @pytest.fixture
@@ -76,6 +77,48 @@ def test_without_masks_a_repeated_round_gives_no_second_estimate(tmp_path, has_m
         for number in (1, 2)
     )
     assert list(map(np.array_equal, list_parts(first), list_parts(second))) == [not has_masks] * 3
+
+
+@mark_open_bug("all tasks share the local steps, so their deltas and the noise of those change")
+def test_an_update_without_another_task_gives_no_second_estimate_of_a_training_head(train_round):
+    """A site answers a round again after an edit of `allowed_tasks`."""
+    dataset = create_site_dataset(100)
+    first, second = (train_round(dataset, names).tasks["level"] for names in (("days", "level"), ("level",)))
+    assert (
+        np.array_equal(first["training_delta"], second["training_delta"])
+        or not second["training_delta"].any()
+    )
+
+
+def measure_head_noise(trainers, model, directive, model_hashes):
+    """Return the deviation of the noise in the mean of the `head` terms for each of `model_hashes`."""
+    noisy, exact = (
+        [
+            flatten_statistics(trainer.train_round(inputs).tasks["level"]["head"])
+            for item in model_hashes
+            for inputs in [create_round(model, directive, base_model_hash=item, has_paired_noise=False)]
+        ]
+        for trainer in trainers
+    )
+    return np.mean(np.subtract(noisy, exact), axis=0).std()
+
+
+@pytest.mark.parametrize(
+    ("model_count", "site_count"),
+    [
+        (1, 1),
+        create_open_case(9, 1, reason="each version's update has new noise on nearly the same terms"),
+        create_open_case(1, 100, reason="a site cannot check how many others add their share of the noise"),
+    ],
+)
+def test_the_coordinator_cannot_reduce_the_noise_of_an_unmasked_site(tmp_path, model_count, site_count):
+    definition, model = define_federation(tmp_path)
+    trainers = [
+        create_trainer(definition, create_site_dataset(100), minimum_subject_count=count) for count in (11, 0)
+    ]
+    directive = create_directive(["level"], noise_site_counts={"level": site_count})
+    model_hashes = [f"{index:064}" for index in range(model_count)]
+    assert measure_head_noise(trainers, model, directive, model_hashes) > 0.75 * NOISE_SCALE
 
 
 def test_the_terms_of_an_hourly_task_are_repeated_without_another_task(train_round):
