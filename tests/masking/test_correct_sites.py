@@ -76,6 +76,17 @@ def test_a_head_sample_of_subjects_at_their_bound_is_not_flagged(tmp_path):
     assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
 
 
+def test_the_noise_of_a_budget_at_its_full_weight_is_not_flagged(tmp_path, monkeypatch):
+    """Without its margin, the estimate of the clipped fraction often gives the noise its largest gain."""
+    monkeypatch.setattr("mtfed.learning.budget_weights._GAINS", (1.0,))
+    monkeypatch.setattr("mtfed.model.training.joint_bound._NOISE_MARGIN", 0)
+    federation = create_federation(tmp_path, Cohort(3000, seed=1).split_sites(5), policy=Policy())
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=2000))
+    for site_id, dataset in Cohort(600, seed=2).split_sites(6).items():
+        federation.set_dataset(f"budget-{site_id}", dataset, policy)
+    commit_versions(federation, 7)
+
+
 def test_a_site_with_a_budget_may_grow_after_its_count_was_released(tmp_path):
     sites, (grown,) = Cohort(1200, seed=1).split_sites(5), Cohort(15_000, seed=2).split_sites(1).values()
     federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]}, policy=Policy())

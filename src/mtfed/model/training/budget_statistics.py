@@ -154,6 +154,9 @@ def add_noisy_statistics(
     term_count = factor * gain * count / current_count * count_training_subjects(context, name)
     term_noise = math.hypot(factor * gain * noise_scale, missing_scale)
     limit_head_sums(context, name, subject_count=term_count, noise_scale=term_noise)
+    # The omitted errors add to the gradient's noise, and `_estimate_growth` has limited it.
+    gradient_noise = weight * gain * noise_scale + missing_scale
+    set_field_limit(context, name, "head.gradient", weight * SUBJECT_BOUND * count, gradient_noise)
     limit_weight_terms(context, name, subject_count=count, noise_scale=noise_scale)
     set_field_limit(context, name, "subject_count", weight * count)
     set_field_limit(context, name, "excess_noise_variance", (noise_limit / NOISE_SCALE) ** 2)

@@ -18,6 +18,7 @@ from mtfed.learning.weights import DEFAULT_SQUARED_ERROR
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
+from mtfed.protocol.outputs import get_task_name, list_output_names
 from mtfed.protocol.rounds import Assignment
 from mtfed.tasks import create_task_type
 from mtfed.tasks.statistics import (
@@ -114,9 +115,14 @@ def _repair_result(
 ) -> TrainingResult:
     """Scale down and flag a result that no correct training gives."""
     (tasks, coefficients), factors, gradients = _copy_values(result), [], []
-    for task, terms in _iterate_outputs(tasks):
+    for output, terms in _iterate_outputs(tasks):
+        task = get_task_name(output)
         count = subject_counts[task]
-        for part in _iterate_counts(terms, count, assignment.clip_factor):
+        # The noise of a privacy budget can exceed any limit that follows from the count.
+        norm_limit, gradient_limit = (
+            result.field_limits.get((output, path), 0.0) for path in ("head.norm_sum", "head.gradient")
+        )
+        for part in _iterate_counts(terms, count, assignment.clip_factor, norm_limit):
             if part.is_outlier:
                 factors.append(part.ratio)
                 part.values[:] /= factors[-1]
@@ -128,9 +134,8 @@ def _repair_result(
             _SAMPLING_MARGIN * count + NOISE_SUBJECT_COUNT + 4 * math.sqrt(len(gradient))
         )
         usual_size = 0.02 * _get_effective_count(assignment, task, count)
-        gradients.append(
-            _Part(gradient, float(np.linalg.norm(gradient)), usual_size, assignment.clip_factor * limit)
-        )
+        limit = max(assignment.clip_factor * limit, gradient_limit)
+        gradients.append(_Part(gradient, float(np.linalg.norm(gradient)), usual_size, limit))
     deltas = _iterate_deltas(layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts)
     parts = [*gradients, *deltas]
     factors = factors or [part.ratio for part in parts if part.is_outlier]
@@ -153,17 +158,21 @@ def _copy_values(result: TrainingResult) -> tuple[dict[str, TaskStatistics], Dou
 
 
 def _iterate_outputs(tasks: Mapping[str, TaskStatistics]) -> Iterator[tuple[str, TaskStatistics]]:
-    return ((task, output) for task, statistics in tasks.items() for output in list_outputs(statistics))
+    """Yield each output's name and record."""
+    for task, statistics in tasks.items():
+        yield from zip(list_output_names(task, statistics.size), list_outputs(statistics), strict=True)
 
 
 def _get_effective_count(assignment: Assignment, task: str, subject_count: float) -> float:
     return subject_count * (1 if task in assignment.directive.squared_errors else _FIRST_ROUND_FACTOR)
 
 
-def _iterate_counts(terms: TaskStatistics, count: float, clip_factor: float) -> Iterator[_Part]:
+def _iterate_counts(
+    terms: TaskStatistics, count: float, clip_factor: float, norm_limit: float
+) -> Iterator[_Part]:
     limit = clip_factor * _SAMPLING_MARGIN * (count + NOISE_SUBJECT_COUNT)
     yield _Part(flatten_statistics(terms), float(terms["subject_count"]), count, limit)
-    limit *= SUBJECT_BOUND / NORM_FACTOR
+    limit = max(SUBJECT_BOUND * limit, norm_limit) / NORM_FACTOR
     yield _Part(
         flatten_statistics(terms["head"]), float(terms["head"]["norm_sum"]) / NORM_FACTOR, count, limit
     )
@@ -179,7 +188,8 @@ def _iterate_deltas(
     """Yield the training heads' deltas of `result`, and last the encoder's `coefficients`."""
     code = assignment.code
     assert code is not None
-    for task, terms in _iterate_outputs(result.tasks):
+    for output, terms in _iterate_outputs(result.tasks):
+        task = get_task_name(output)
         delta, count = terms["training_delta"], subject_counts[task]
         yield _Part(
             delta,
