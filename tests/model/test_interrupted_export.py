@@ -3,13 +3,15 @@
 import errno
 import os
 import shutil
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from mtfed.codec import hash_model
+from mtfed.data.rules.records import DataRules
 from mtfed.model.inference.export import Export, load_export, shift_head, write_export
-from mtfed.protocol.errors import MtfedError, StorageError
+from mtfed.protocol.errors import ConfigurationError, MtfedError, StorageError
 from tests.learning.cohort import Cohort, create_federation
 
 
@@ -115,3 +117,32 @@ def test_a_loaded_export_is_unchanged_by_a_copy_over_its_files(exports, tmp_path
     with path.open("r+b") as file:
         file.write(b"\x01" * path.stat().st_size)
     assert model.linear_paths and hash_model(model) == exports[0].model_hash
+
+
+@pytest.mark.parametrize("name", ["rules.toml", "PRIVACY.txt"])
+def test_a_users_file_with_the_name_of_an_exports_is_neither_removed_nor_replaced(versions, tmp_path, name):
+    (path := tmp_path / name).write_text("# of the user")
+    for _ in range(2):
+        write_export(tmp_path, versions[0])
+        assert path.exists() and load_version(tmp_path) == 1
+    expected_files = read_files(tmp_path)
+    with pytest.raises(ConfigurationError, match=f"{name} belongs to no export"):
+        write_export(tmp_path, replace(versions[1], rules=DataRules()))
+    assert read_files(tmp_path) == expected_files and path.read_text() == "# of the user"
+
+
+@pytest.mark.parametrize("damage", ["none", "removed_summary", "truncated_summary", "copied_export"])
+@pytest.mark.parametrize("is_private", [False, True])
+def test_the_private_files_of_an_earlier_export_are_replaced(versions, tmp_path, damage, is_private):
+    directory, private_export = tmp_path / "model", replace(versions[1], rules=DataRules())
+    write_export(directory, private_export)
+    if damage == "removed_summary":
+        (directory / "export.json").unlink()
+    elif damage == "truncated_summary":
+        (directory / "export.json").write_text("{")
+    elif damage == "copied_export":
+        write_export(tmp_path / "shared", versions[0])
+        shutil.copytree(tmp_path / "shared", directory, dirs_exist_ok=True)
+    for path in (directory, tmp_path / "expected"):
+        write_export(path, private_export if is_private else versions[0])
+    assert read_files(directory) == read_files(tmp_path / "expected")

@@ -278,12 +278,33 @@ def write_export(output_directory: Path, export: Export) -> None:
         create_staging_directory(output_directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS) as temporary_path,
     ):
         _move_committed_files(output_directory)
+        if conflicting_names := _find_user_files(output_directory) & documents.keys():
+            raise ConfigurationError(
+                f"{output_directory / min(conflicting_names)} belongs to no export, and this one would "
+                "replace it; move that file, or choose another --output-directory"
+            )
         (staging_directory := temporary_path / "export").mkdir()
         _write_tensors(staging_directory / _TENSORS_FILE_NAME, tensors, mode=mode)
         for file_name, text in (documents | {SUMMARY_FILE_NAME: format_json(summary)}).items():
             write_atomically(staging_directory / file_name, text, mode=mode)
         replace_durably(staging_directory, output_directory / _COMMITTED_DIRECTORY_NAME)
         _move_committed_files(output_directory)
+
+
+def _find_user_files(directory: Path) -> set[str]:
+    """Return the names of the rules file and the notice, if they exist but no export has written them."""
+    exported_names = set[str]()
+    with contextlib.suppress(MtfedError):
+        path = directory / SUMMARY_FILE_NAME
+        exported_names.update(_decode_json(_read_file(path), path, ExportSummary).file_hashes)
+    notice_path, first_line = directory / _NOTICE_FILE_NAME, _NOTICE.splitlines()[0]
+    if exported_names & _PRIVATE_FILE_NAMES:
+        exported_names.add(_NOTICE_FILE_NAME)
+    elif notice_path.exists() and _read_file(notice_path).startswith(first_line):
+        return set()  # The summary of a private export is damaged, or was overwritten by a copy.
+    return {
+        name for name in {_RULES_FILE_NAME, _NOTICE_FILE_NAME} - exported_names if (directory / name).exists()
+    }
 
 
 def _move_committed_files(directory: Path) -> None:
@@ -298,13 +319,14 @@ def _move_committed_files(directory: Path) -> None:
         names = list(summary.file_hashes)
         if _PRIVATE_FILE_NAMES.intersection(names):
             names.append(_NOTICE_FILE_NAME)
+        obsolete_names = _OPTIONAL_FILE_NAMES.difference(names, _find_user_files(directory))
         if tensors_path.exists():  # An earlier release may have moved them already.
             (directory / _TENSORS_FILE_NAME).unlink(missing_ok=True)
             synchronize_path(directory)
         for path in sorted(committed_directory.iterdir(), key=lambda path: path.name != _NOTICE_FILE_NAME):
             if path.name in names:
                 path.replace(directory / path.name)
-        for name in sorted(_OPTIONAL_FILE_NAMES.difference(names), key=_NOTICE_FILE_NAME.__eq__):
+        for name in sorted(obsolete_names, key=_NOTICE_FILE_NAME.__eq__):
             (directory / name).unlink(missing_ok=True)
         synchronize_path(directory)
         replace_durably(summary_path, directory / SUMMARY_FILE_NAME)
