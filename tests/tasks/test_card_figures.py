@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.protocol.learning import TaskSettings
 from mtfed.reporting.card_page import list_warnings
@@ -145,3 +146,9 @@ def test_labels_that_are_mostly_0_keep_their_figures():
     rows = (predictions - task.mean) / task.std, labels, np.arange(len(labels))
     estimate = estimate_from_rows(task, rows, variance=VARIANCE).metrics["r2"]
     assert estimate.lower <= 1 - np.square(predictions - labels).mean() / labels.var() <= estimate.upper
+
+
+def test_the_warning_of_missing_counts_names_the_minimum_of_subjects():
+    result = estimate_from_rows(BINARY, draw_rows(BINARY, 100, seed=0), variance=VARIANCE, seed=0)
+    (warning,) = list_card_warnings(replace(result, site_count=0, metrics={}, omission=None))
+    assert "no site has sent counts" in warning and "minimum_subject_count" in warning

@@ -102,8 +102,9 @@ def _list_problems(task: TaskCard) -> list[str]:
         problems.append("it missed its quorum in the round of the evaluation; repeat with --refresh")
     elif task.held_out and not any(result.site_count for result in task.held_out.values()):
         problems.append(
-            "no site has sent counts, which needs held_out labels of the version's definition, and the "
-            "site's consent"
+            "no site has sent counts, which needs the site's consent and held_out labels of the version's "
+            "definition; a site that applies minimum_subject_count itself also needs that many held_out "
+            "subjects in each class"
         )
     elif not all(result.metrics or result.omission for result in task.held_out.values()):
         problems.append(
