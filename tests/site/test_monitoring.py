@@ -9,9 +9,12 @@ import numpy as np
 import polars as pl
 import pytest
 
+from mtfed.data.meds.reader import MedsReader
+from mtfed.model.inference.input_drift import convert_end_time
 from mtfed.protocol.errors import DataError
 from mtfed.site.commands.served_model import get_export_directory
-from tests.data.samples import create_labels, write_meds
+from tests.data.samples import create_labels, state_rules, write_meds
+from tests.data.standard_records import ImportTarget
 from tests.site.federation import CODES, TASKS
 from tests.site.test_export import wait_for_retention
 from tests.support.commands import invoke_command
@@ -76,6 +79,10 @@ async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp
     renamed = await list_findings(code=CODE.replace("lactate", "lactate_poc"))
     assert "code lactate: 0.0% of the subjects have it, down from 100.0%" in renamed
     assert "code lactate_poc, which the model does not read:" in renamed
+    assert "usable value" not in renamed
+    findings = await list_findings(numeric_value=pl.when(CODE == "lactate").then(-9999).otherwise(VALUE))
+    assert "code lactate: 0.0% of the subjects have a usable value, down from 100.0%" in findings
+    assert findings.count("code ") == 1
     shifted = VALUE + 2 * (CODE == "creatinine")
     findings = await list_findings("--threshold", "sepsis=0.5", numeric_value=shifted)
     for text in (
@@ -91,6 +98,8 @@ async def test_each_defect_is_a_finding_and_chance_is_none(start_federation, tmp
 
     result = await run_monitor("--window", "4w", recent_logit=1.0)
     assert "2024-05-04 00:00 to 2024-06-01 00:00" in result.stdout and "Findings: 2." in result.stdout
+    with pytest.raises(DataError, match="--until has a UTC offset"):
+        await run_monitor("--until", "2024-05-02T20:00:00-04:00")
     assert (await run_monitor("--window", "30")).exit_code == 2
     with pytest.raises(DataError, match="change --window or --until"):
         await run_monitor("--window", "6h")
@@ -127,3 +136,24 @@ async def test_each_class_and_horizon_is_monitored(start_federation, mixed_expor
     assert recent["discharge.3d"]["prediction"]["value"] < recent["discharge.5d"]["prediction"]["value"]
     assert recent["discharge.3d"]["label"] is None  # Recent rows would have only their early outcomes.
     assert result.exit_code == 3 and not any("has changed" in item for item in report["findings"])
+
+
+@pytest.mark.parametrize(
+    ("offset", "zone", "end_time", "expected"),
+    [
+        ("-04:00", None, "2024-06-28T20:00-04:00", "2024-06-29T00:00"),
+        ("-04:00", None, "2024-06-28T20:00Z", "2024-06-28T20:00"),
+        ("+08:00", None, "2024-06-28T20:00", "2024-06-28T12:00"),
+        ("Z", "America/New_York", "2024-03-10T12:00", "2024-03-10T16:00"),
+        ("", "America/New_York", "2024-06-28T20:00Z", "2024-06-28T16:00"),
+        ("", "America/New_York", "2024-06-28T20:00", "2024-06-28T20:00"),
+        ("", None, "2024-06-28T20:00", "2024-06-28T20:00"),
+    ],
+)
+def test_the_windows_end_is_converted_to_the_clock_of_the_events(tmp_path, offset, zone, end_time, expected):
+    target = ImportTarget(tmp_path)
+    target.import_text(f"subject_id,time,code\n1,2024-06-01T09:30:00{offset},HR\n")
+    if zone:
+        state_rules(target.directory, time_zone=zone)
+    actual = convert_end_time(MedsReader(target.directory), datetime.fromisoformat(end_time))
+    assert actual == datetime.fromisoformat(expected)

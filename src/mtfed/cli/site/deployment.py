@@ -69,7 +69,12 @@ def show_monitoring_report(
         timedelta, typer.Option(parser=_parse_window, metavar="DURATION", help="Such as 12h, 30d or 4w.")
     ] = "30d",  # type: ignore[assignment]
     end_time: Annotated[
-        datetime | None, typer.Option("--until", help="The end of the window.", show_default="the last event")
+        datetime | None,
+        typer.Option(
+            "--until",
+            help="The end of the window, in local time unless it has an offset.",
+            show_default="the last event",
+        ),
     ] = None,
     threshold_texts: ThresholdsOption = None,
     index_path: IndexOption = None,

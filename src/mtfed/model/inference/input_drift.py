@@ -4,13 +4,14 @@ The unit is one subject in one window, so that neither a long stay nor a long hi
 """
 
 from collections.abc import Iterator, Sequence
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 import polars as pl
 
 from mtfed.data.meds.reader import MedsReader
 from mtfed.data.rules.calendar import is_maximum_date
 from mtfed.data.rules.normalization import ReadRules, normalize_events, remove_excluded_rows
+from mtfed.data.rules.records import parse_zone
 from mtfed.data.sources.standard.codes import DEATH
 from mtfed.data.store.facts import is_birth
 from mtfed.protocol.base import Struct
@@ -41,6 +42,8 @@ class InputChanges(Struct, frozen=True, kw_only=True):
     """A subject counts once for each window in which it has events."""
     missing_codes: list[CodeChange]
     """The schema's codes that fewer subjects have, each with those fractions."""
+    missing_values: list[CodeChange]
+    """The same for the other codes of which fewer subjects have a value that the model reads."""
     new_codes: list[CodeChange]
     """The same for the codes that the schema lacks, and that more subjects have."""
     drifting_codes: list[CodeChange]
@@ -73,6 +76,23 @@ def find_last_time(reader: MedsReader) -> datetime:
     return max(past_times or times)
 
 
+def convert_end_time(reader: MedsReader, end_time: datetime) -> datetime:
+    """Return `end_time` on the clock of the stored events. Without an offset, it is the hospital's time."""
+    zone_names, stated_zone = reader.zones.names, reader.rules.stated.time_zone
+    if end_time.tzinfo is None and not zone_names:
+        return end_time
+    if end_time.tzinfo is None:
+        end_time = max(end_time.replace(tzinfo=parse_zone(name)) for name in zone_names)
+    if zone_names:
+        return end_time.astimezone(UTC).replace(tzinfo=None)
+    if stated_zone:
+        return end_time.astimezone(parse_zone(stated_zone)).replace(tzinfo=None)
+    raise DataError(
+        f"--until has a UTC offset, but the times in {reader.directory} have none, and the rules state no "
+        "time_zone; give the hospital's local time without an offset"
+    )
+
+
 def select_window(time: pl.Expr, end_time: datetime, window: timedelta) -> pl.Expr:
     """Return 0 for the `window` up to `end_time`, 1 for the one before it, and so on, or else null."""
     index = (end_time - time).dt.total_microseconds() // (window // timedelta(microseconds=1))
@@ -103,6 +123,7 @@ def compare_inputs(
             subject_count=count,
             earlier_subject_count=earlier_count,
             missing_codes=[],
+            missing_values=[],
             new_codes=[],
             drifting_codes=[],
             absent_codes=[],
@@ -117,9 +138,10 @@ def compare_inputs(
     )
     codes = recent.join(earlier, ["code", "is_known"], "full", suffix="_earlier", coalesce=True).fill_null(0)
 
-    rate, earlier_rate = pl.col("subject_count") / count, pl.col("subject_count_earlier") / earlier_count
-    pooled = (rate * count + earlier_rate * earlier_count) / (count + earlier_count)
-    rate_z = (rate - earlier_rate) / (pooled * (1 - pooled) * (1 / count + 1 / earlier_count)).sqrt()
+    rate, earlier_rate, rate_z = _select_rates("subject_count", count, earlier_count)
+    value_rate, earlier_value_rate, value_z = _select_rates("value_count", count, earlier_count)
+    is_missing = (rate * _RATE_RATIO < earlier_rate) & (rate_z < -Z_LIMIT)
+    lacks_values = (value_rate * _RATE_RATIO < earlier_value_rate) & (value_z < -Z_LIMIT)
     (mean, error), (earlier_mean, earlier_error) = map(_select_mean, ("", "_earlier"))
     is_drifting = (mean - earlier_mean).abs() > pl.max_horizontal(
         _MINIMUM_SHIFT, Z_LIMIT * (error + earlier_error).sqrt()
@@ -136,9 +158,8 @@ def compare_inputs(
     return InputChanges(
         subject_count=count,
         earlier_subject_count=earlier_count,
-        missing_codes=list_changes(
-            codes.filter(is_known, rate * _RATE_RATIO < earlier_rate, rate_z < -Z_LIMIT), earlier_rate, rate
-        ),
+        missing_codes=list_changes(codes.filter(is_known, is_missing), earlier_rate, rate),
+        missing_values=list_changes(codes.filter(lacks_values, ~is_missing), earlier_value_rate, value_rate),
         new_codes=list_changes(
             codes.filter(
                 ~is_known,
@@ -162,6 +183,14 @@ def _has_stopped(count: int, earlier_count: int) -> bool:
     """Whether the last window has too few subjects to compare, and far fewer than the mean earlier one."""
     expected_count = earlier_count / REFERENCE_WINDOW_COUNT
     return count < min(MINIMUM_SUBJECT_COUNT, expected_count - Z_LIMIT * expected_count**0.5)
+
+
+def _select_rates(column: str, count: int, earlier_count: int) -> tuple[pl.Expr, pl.Expr, pl.Expr]:
+    """Return the recent and the earlier fraction of subjects in `column`, and their difference's z-score."""
+    rate, earlier_rate = pl.col(column) / count, pl.col(f"{column}_earlier") / earlier_count
+    pooled = (rate * count + earlier_rate * earlier_count) / (count + earlier_count)
+    error = (pooled * (1 - pooled) * (1 / count + 1 / earlier_count)).sqrt()
+    return rate, earlier_rate, (rate - earlier_rate) / error
 
 
 def _select_mean(suffix: str) -> tuple[pl.Expr, pl.Expr]:

@@ -13,6 +13,7 @@ from mtfed.model.inference.input_drift import (
     REFERENCE_WINDOW_COUNT,
     InputChanges,
     compare_inputs,
+    convert_end_time,
     find_last_time,
     select_window,
 )
@@ -63,7 +64,7 @@ def monitor_model(
     label_stds = {name: task.std for name, task in settings.items() if create_task_type(task).is_continuous}
     check_thresholds(thresholds, [name for name in settings if name not in label_stds])
     reader = open_reader(directory, policy, export.rules, export.definition.features)
-    end_time = end_time or find_last_time(reader)
+    end_time = convert_end_time(reader, end_time) if end_time else find_last_time(reader)
     inputs = compare_inputs(reader, export.definition.features, end_time, window)
     findings, changes = list(_describe_input_changes(inputs)), {}
     try:
@@ -103,6 +104,11 @@ def _describe_input_changes(inputs: InputChanges) -> Iterator[str]:
         )
     for item in inputs.missing_codes:
         yield f"code {item.code}: {item.recent:.1%} of the subjects have it, down from {item.earlier:.1%}"
+    for item in inputs.missing_values:
+        yield (
+            f"code {item.code}: {item.recent:.1%} of the subjects have a usable value, "
+            f"down from {item.earlier:.1%}"
+        )
     for item in inputs.new_codes:
         yield (
             f"code {item.code}, which the model does not read: "
