@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients.
 
-**How it showed.** `admin evaluate` said that counts need held-out labels and consent, for a task at two sites that had both.
+**How it showed.** `admin evaluate` said that counts need held-out labels and consent, for a task at two sites that had both. Its first interval had events of 3 and 6 held-out subjects.
 
 **Cause.** A site that applies `minimum_subject_count` itself withholds a task with a smaller class, and the warning omitted that condition.
 
