@@ -355,6 +355,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One subject could remove a code that is named like a task](label-code-from-few-subjects.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
+- [The label `72 h` was stored as 72 days](label-in-hours-read-as-flagged.md)
 - [Labels that were inverted after a cycle's last vote were trained and served](labels-inverted-after-the-last-vote.md)
 - [A full disk and a lagging member halted a cold start](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
@@ -513,6 +514,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A second OMOP stay with a stored start time replaced the first, and its death](second-stay-with-one-start-time.md)
 - [The second round's sum wrapped on a cohort with rare outcomes](second-sum-wrapped.md)
 - [`predict --task` scored other rows for a task without local labels](selected-task-scored-other-rows.md)
+- [The sentinel 9999 made a patient septic](sentinel-made-a-patient-septic.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [A restore changed what a tag names, unnoticed](served-after-restore.md)
 - [A copy over the served export mixed two versions](served-copied-export.md)

@@ -118,6 +118,15 @@ def test_a_status_excludes_its_row(import_lines, read_events, column, valid, inv
     assert summary.files[0].diagnostics["excluded by its status"].first_line == 3
 
 
+@pytest.mark.parametrize("status", ["Non-Administered", "Unable to be given", "To be given"])
+def test_a_phrase_does_not_state_the_event_by_one_word(import_lines, read_events, status):
+    lines = [f"{HEADER},status", f"{ROW},4,Administered in Other Location", f"2,{TIME},K,7,{status}"]
+    with pytest.raises(DataError, match=f"unknown status '{status}'"):
+        import_lines(*lines)
+    import_lines(*lines, statuses={status: False})
+    assert read_events("subject_id") == [(1,)]
+
+
 @pytest.mark.parametrize("status", ["Not Critical", "not resolved", "Never abnormal", "Not cancelled"])
 def test_a_negation_of_another_word_than_the_event_gets_a_question(import_lines, read_events, status):
     lines = [f"{HEADER},critical_status", f"{ROW},4,{status}", f"2,{TIME},K,7,Critical"]

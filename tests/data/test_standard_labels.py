@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from mtfed.protocol.errors import DataError
 from tests.data.standard_records import (
     ADMISSION,
     COLLECTION,
@@ -286,3 +287,25 @@ def test_an_undo_restores_no_own_labels_among_derived_ones(target, tmp_path):
     expected = target.derive_labels("mortality")
     run_command("data", "undo", target.directory)
     assert (len(expected), target.derive_labels("mortality")) == (2, expected)
+
+
+@pytest.mark.parametrize(
+    ("code", "values", "expected"),
+    [
+        ("2160-0", (1, 9999, 1), False),
+        ("777-3", (220, 9999, 220), False),
+        ("777-3", (220_000, 9998, 9000), True),
+    ],
+)
+def test_a_sentinel_is_no_change_from_the_baseline(target, code, values, expected):
+    rows = [f"{ADMISSION},HOSPITAL_ADMISSION,", f"{DISCHARGE},HOSPITAL_DISCHARGE,", f"{DATA_END},HR,80"]
+    rows += [f"{COLLECTION + 4 * index * HOUR},LOINC//{code},{value}" for index, value in enumerate(values)]
+    rows.append(f"{COLLECTION},LOINC//600-7,")
+    target.import_text("subject_id,time,code,numeric_value\n" + "".join(f"1,{row}\n" for row in rows))
+    assert any(target.derive_values("sepsis_onset")) == expected
+
+
+def test_a_label_in_hours_is_not_read_as_a_flagged_number(target, tmp_path):
+    (path := tmp_path / "stay.csv").write_text(f"subject_id,prediction_time,label\n1,{ADMISSION},72 h\n")
+    with pytest.raises(DataError, match="'72 h' is not a number"):
+        target.import_text(f"subject_id,time,code\n1,{ADMISSION},HR\n", "--labels", path)

@@ -32,6 +32,8 @@ from mtfed.protocol.base import Name
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 
+_HOURS = re.compile(r"\d\s*h$")
+"""A result with this ending is flagged as high, but a label may be a duration."""
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
 
 EVENT_ROLE = "event_observed"
@@ -251,6 +253,6 @@ def _parse_label(text: str) -> tuple[object, ...]:
     if (value := BOOLEAN_WORDS.get(text.casefold())) is not None:
         return value, value, False, False, None
     result = parse_result(text)
-    if result[:2] == (None, None) or result[-1] or "/" in text:
+    if result[:2] == (None, None) or result[-1] or "/" in text or _HOURS.search(text):
         raise ValueError("is not a number, true, false, yes or no")
     return result

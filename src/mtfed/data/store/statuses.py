@@ -26,6 +26,8 @@ _NEGATED_EVENT_PATTERN = (
     r"|valid|available|arrived|carried out)\b"
 )
 """Any other negation, such as `Not Critical`, may describe a valid event, so an import asks about it."""
+_QUALIFIER_PATTERN = r"\b(?:non|un|unable|cannot|failed|to be)\b"
+"""Beside such a word, one of `_INCLUDED_PATTERN` does not state that the event took place."""
 _UNREVIEWED_PATTERN = r"\bnot (?:yet )?(?:reviewed|verified|validated|authori[sz]ed|signed|final(?:ized)?)\b"
 _INCLUDED_PATTERN = (
     r"\b(?:final(?:ized)?|preliminary|prelim|amended|corrected|appended|modified|edited|verified|validated"
@@ -76,7 +78,8 @@ def list_unknown_statuses(statuses: pl.Series, stated: StatedRules) -> pl.Series
         r"\b(?:not|never)\b(?: \w+)?", ""
     )
     is_known = other_words.str.contains(_EXCLUDED_PATTERN) | (
-        words.str.contains(_INCLUDED_PATTERN) & ~words.str.contains(_EXCLUDED_PATTERN)
+        words.str.contains(_INCLUDED_PATTERN)
+        & ~words.str.contains(f"{_EXCLUDED_PATTERN}|{_QUALIFIER_PATTERN}")
     )
     is_stated = _is_listed(_STATUS, (*stated.included_statuses, *stated.excluded_statuses))
     return _filter_distinct(statuses, ~is_known & ~is_stated)

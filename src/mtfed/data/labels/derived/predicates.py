@@ -24,6 +24,8 @@ from mtfed.protocol.task_definitions.syntax import parse_duration
 
 _VALUE = pl.col("numeric_value")
 _EXTENSION_SCHEMA = pl.Schema({"modifier": pl.String, "text_value": pl.String})
+_SENTINEL = 9999
+"""It is no baseline and no change. A limit still sees it, because it may stand for a higher result."""
 _TOLERANCE = 1e-6
 """Values are float32, in which 1.3 - 1.0 is below 0.3."""
 
@@ -146,7 +148,9 @@ def select_events(name: str, predicate: Predicate, events: pl.DataFrame) -> pl.D
         events = events.filter(_VALUE.le(bound) if predicate.value_max_inclusive else _VALUE.lt(bound))
     if change := predicate.change_from_baseline:
         _check_baseline_units(name, events)
-        events = _select_changes(events.drop_nulls(["time", "numeric_value"]), change)
+        events = _select_changes(
+            events.drop_nulls(["time", "numeric_value"]).remove(numeric_value=_SENTINEL), change
+        )
     return events
 
 

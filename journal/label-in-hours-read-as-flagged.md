@@ -1,0 +1,9 @@
+# The label `72 h` was stored as 72 days
+
+**Found by** an independent test of the clients. Release 0.5.0 had the same result.
+
+**Cause.** A label with a unit is refused, but `h` was the flag "high".
+
+**Fix.** A label that ends in a lower-case `h` is refused too. `6.8 H` stays a flagged number, as laboratories write it.
+
+**Test.** `test_a_label_in_hours_is_not_read_as_a_flagged_number`.
