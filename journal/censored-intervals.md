@@ -89,3 +89,20 @@ If no patient of some risk is followed to the horizon, no estimator has data for
 **Cost.** The sum has 128 values for 16, and needs a pass over a head's sample of subjects in three rounds. A site scores its censored rows four times in a cycle. Without a budget, a site with more rows than 16 times a head sample's subjects scores those of a hashed sample, and the others get the weights of all strata together. A review found that one subject could displace others in both samples. The sampled sum therefore has √2 times the noise, and the rate of the scored sample is a power of two that follows no outcome. A fit takes about 10 ms for 2, which made `evaluate --by` four times slower. The resamples of that and of `site compare` therefore share one fit, so their intervals of the losses omit its error. Under a privacy budget, the sum takes 15% of those three rounds' cost, and 70% of a first round's.
 
 **Tests.** `tests/learning/test_censoring.py`, `tests/model/test_event_time_samples.py`, `tests/learning/test_censoring_without_proportional_odds.py`, `test_any_censoring_and_any_hazard_give_the_true_risks`, and the horizon's case in `tests/data/test_task_definitions.py`.
+
+## Attempts at a steep hazard with few late events
+
+None was kept. Each cell is the geometric mean of the fitted over the true risk from 30 to 365 days, and the RMS of its logarithm, in 18 simulations with three kinds of follow-up and exact outputs. The last column is over eight kinds of times and risks.
+
+| Change | 9,000 subjects, noise 2: rare, log-normal | 1,500, 2: the same | 12,000, 100: common, log-normal | 12,000, 100: common, exponential | 12,000, 100: all |
+|---|---|---|---|---|---|
+| None | .84, .26 | .55, .68 | .75, .31 | .97, .08 | .302 |
+| No prior of a constant hazard | .87, .22 | .55, .69 | .76, .30 | .97, .13 | .307 |
+| The strata's times at risk shrunk toward a common curve | .84, .26 | .56, .68 | .75, .30 | .98, .08 | .304 |
+| The strata's levels centered on their logits | .85, .25 | .56, .67 | .75, .30 | .98, .07 | .299 |
+| All three | .87, .21 | .57, .67 | .76, .30 | .98, .11 | .302 |
+| Times at risk without noise, as a bound | .87, .21 | .56, .68 | .77, .28 | .99, .08 | .303 |
+
+With only the widest priors, the third column rose to .82 in 12 simulations, and the last to .327 from .297. So the limit is the information in the events, and not the estimator. A sum of a few moments in place of 64 bins would have about a quarter of the noise (calculated), and a noise of 30 gives .85. It needs another format, and was not built.
+
+The rows that a large site does not score keep the bias of a shared weight: with an eighth of them scored, the risk is .82 of the true one. Leaving their subjects out would remove that bias, but changes the site's counts, and was not tried. All of these cases are expected failures.

@@ -63,10 +63,11 @@ def test_the_mean_risk_is_the_true_one(tmp_path, draw_days, draw_follow_up):
     )
 
 
-def draw_exact_outputs(count, generator):
+def draw_exact_outputs(count, generator, *, mean_value=0.0, last_high_risk_day=np.inf):
     """Return the labels of a site with a short follow-up, and the true logits of both intervals."""
-    values = generator.normal(size=(count, 1))
+    values = generator.normal(mean_value, size=(count, 1))
     days, ends = draw_log_normal_days(values, generator), generator.exponential(120, count)
+    ends = np.where(values[:, 0] > mean_value, ends.clip(max=last_high_risk_day), ends)
     survivals = ndtr((np.log(600 / np.array([60, 365])) - 0.9 * values) / 0.6)
     hazards = np.column_stack([1 - survivals[:, 0], 1 - survivals[:, 1] / survivals[:, 0]])
     return encode_labels(np.minimum(days, ends), days <= ends), logit(hazards.clip(1e-6, 1 - 1e-6))
@@ -86,10 +87,35 @@ def test_a_recalibration_keeps_a_correct_model():
 
 
 @pytest.mark.parametrize(
-    "noise_scale",
-    [3, create_open_case(100, reason="the prior of a constant hazard outweighs the noisy sums")],
+    ("count", "last_high_risk_day"),
+    [
+        (100_000, np.inf),
+        create_open_case(3000, np.inf, reason="the prior of a constant hazard outweighs few late events"),
+        create_open_case(100_000, 120, reason="no row shows the late hazard of the high risks"),
+    ],
 )
-def test_noisy_sums_give_the_true_risk(noise_scale):
+def test_a_rare_event_with_a_rising_hazard_has_its_true_risk(count, last_high_risk_day):
+    """The risk is 4%."""
+    ratios = []
+    for seed in range(8):
+        labels, outputs = draw_exact_outputs(
+            count, np.random.default_rng(seed), mean_value=-1.5, last_high_risk_day=last_high_risk_day
+        )
+        interval_labels = create_task_type(SURVIVAL).split_scored_labels(labels, outputs)[1]
+        ratios.append(compute_refitted_ratio(outputs, interval_labels))
+    assert np.mean(ratios) == pytest.approx(1, abs=0.12)
+
+
+@pytest.mark.parametrize(
+    ("noise_scale", "scored_fraction"),
+    [
+        (3, 1),
+        create_open_case(100, 1, reason="the prior of a constant hazard outweighs the noisy sums"),
+        create_open_case(3, 0.125, reason="a large site's unscored rows get the weights of all strata"),
+    ],
+)
+def test_noisy_sums_give_the_true_risk(noise_scale, scored_fraction):
+    """`score_censored_rows` gives a large site the outputs of a sample, and NaN for its other rows."""
     generator, task_type = np.random.default_rng(0), create_task_type(SURVIVAL)
     labels, outputs = draw_exact_outputs(12_000, generator)
     rows = ~np.isnan(interval_labels := task_type.list_interval_labels(labels)[1])
@@ -97,7 +123,9 @@ def test_noisy_sums_give_the_true_risk(noise_scale):
     weights = estimate_survivor_weights(
         generator.normal(sums, noise_scale), start_days=60, end_days=365, noise_scale=noise_scale
     )
+    scored_outputs = outputs.copy()
+    scored_outputs[round(scored_fraction * len(outputs)) :] = np.nan
     columns = task_type.split_shared_labels(
-        labels, outputs, [None, weights], lambda rows: generator.random(len(rows))
+        labels, scored_outputs, [None, weights], lambda rows: generator.random(len(rows))
     )
     assert compute_refitted_ratio(outputs, columns[1]) == pytest.approx(1, abs=0.08)
