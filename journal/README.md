@@ -214,6 +214,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site's commands read its directory without its policy](commands-read-without-the-policy.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
+- [A comparison ignored the absent sites](comparison-without-sites.md)
 - [A multiclass task had no head if each site lacked another class](complementary-classes.md)
 - [Two concurrent drains stopped a majority](concurrent-drains.md)
 - [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)
@@ -289,6 +290,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An evaluation applied the class minimum to each output](evaluation-minimum-per-output.md)
 - [One evaluation stopped all training](evaluation-stopped-training.md)
 - [`evaluate` used labels that were derived with another mapping (partly open)](evaluation-with-outdated-labels.md)
+- [Rare heads that end without evidence](evidence-of-rare-heads.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
@@ -384,6 +386,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A migration lowered a rare task's skill](migration-dropped-head-states.md)
 - [A migration's version dropped a head's mismatches](migration-dropped-mismatches.md)
 - [A migration that ruined a task raised no alert](migration-hid-a-fall.md)
+- [A migration promoted an encoder that had missed a task](migration-promoted-untrained-task.md)
 - [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
 - [A migration that waited for a quorum committed empty versions without end](migration-waited-without-idling.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
@@ -494,6 +497,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A slow site started endless cycles, and a crashed one too few](return-attempts.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
+- [A reverted definition removed a head's mark](reverted-definition.md)
 - [A revocation could precede its invitation](revocation-beside-two-corrupt-records.md)
 - [A restore accepted an altered record of a revocation](revocation-records-without-checksums.md)
 - [A revoked site cannot audit](revoked-site-audit.md)

@@ -9,7 +9,13 @@ from msgspec.structs import replace
 from mtfed.codec import hash_head
 from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
 from mtfed.learning.directive import Directive, get_directive, get_state
-from mtfed.learning.fits import is_finished_on_encoder, list_finishings, list_mismatches
+from mtfed.learning.fits import (
+    has_outage,
+    is_finished_on_encoder,
+    list_finishings,
+    list_mismatches,
+    remove_absent_sites,
+)
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
 from mtfed.learning.training_phase import create_frozen_directive
@@ -30,6 +36,8 @@ QUORUM_TIMEOUT_ROUND_COUNT = 12
 
 _MIGRATION_RETRY_COUNT = 3
 """A site can deliver in other rounds and yet be too slow to train. `admin retrain` tries once more."""
+_MINIMUM_TRAINED_FRACTION = 0.8
+"""Of a task's labels, weighted by the rounds' rates. A migration's cycle that trained on less is repeated."""
 _TASK_REASONS = (CycleReason.NEW_TASK, CycleReason.RETURN)
 """Such a cycle is not repeated at once if only the tasks that started it are incomplete."""
 _DATA_REASONS = (*_TASK_REASONS, CycleReason.GROWTH, CycleReason.SHIFT)
@@ -126,6 +134,22 @@ def prefers_challenger(
     return total > 0 or (total == 0 and wins_tie)
 
 
+def _select_valid_gains(state: LearnerState, sealed: SealedRound, cycle: Cycle) -> dict[str, PairedGain]:
+    """Return the gains that an outage cannot explain. See journal/comparison-without-sites.md.
+
+    A challenger that lacks some sites fits the others better. Only a request can be repeated, so a cycle with
+    another reason keeps all gains: its heads have a `sites` mismatch, which the sites' return repairs.
+    """
+    return {
+        task: gain
+        for task, gain in cycle.gains.items()
+        if cycle.reason is not CycleReason.REQUEST
+        or task in cycle.changed_tasks
+        or gain.value < -TOLERATED_LOSS
+        or not (task in sealed.sums.tasks and has_outage(state, sealed, task))
+    }
+
+
 def _judge_challenger(state: LearnerState, sealed: SealedRound, cycle: Cycle, tasks: set[str]) -> bool:
     """Return `prefers_challenger` after the comparison. `tasks` are those of `list_replaced_tasks`."""
     challenger, incumbent = sealed.parent, sealed.incumbent
@@ -137,13 +161,14 @@ def _judge_challenger(state: LearnerState, sealed: SealedRound, cycle: Cycle, ta
         return (new < old) + evidence_change * (cycle.gains.get(task) == UNKNOWN_GAIN)
 
     ratios = {task: _compute_precision_ratio(state, task) for task in cycle.gains}
+    gains = _select_valid_gains(state, sealed, cycle)
     return prefers_challenger(
-        cycle.gains,
+        gains,
         changed_tasks=(*cycle.changed_tasks, *(task for task in ratios if ratios[task] > _PRECISION_RATIO)),
         new_task_count=len(tasks.difference(incumbent.heads)),
         repaired_task_count=sum(map(count_repairs, tasks.intersection(incumbent.heads))),
         noisier_tasks=[task for task in ratios if ratios[task] < 1 / _PRECISION_RATIO],
-        wins_tie=cycle.reason not in _DATA_REASONS,
+        wins_tie=cycle.reason not in _DATA_REASONS and gains == cycle.gains,
     )
 
 
@@ -211,6 +236,7 @@ class ComparisonPhase:
                 task
                 for task in changed_tasks & incumbent.heads.keys()
                 if not is_finished_on_encoder(state, task)
+                or (state.incomplete_count < _MIGRATION_RETRY_COUNT and _lacks_training(cycle, sealed, task))
             }
             if absent_tasks & incumbent.heads.keys() or unfinished_tasks:
                 return Step(), _await_migrated_heads(
@@ -245,6 +271,16 @@ class ComparisonPhase:
         )
 
 
+def _lacks_training(cycle: Cycle, sealed: SealedRound, task: str) -> bool:
+    """Return whether the encoder has missed labels of `task` that the round has, and a repetition can add."""
+    if task not in sealed.sums.tasks:
+        return False
+    site_ids = set(sealed.task_sites[task]).difference(cycle.slow_sites)
+    count = sum(sealed.member_counts[task][site_id] for site_id in site_ids)
+    trained_count = cycle.trained_counts.get(task, 0)
+    return cycle.is_encoder_incomplete or trained_count < _MINIMUM_TRAINED_FRACTION * count
+
+
 def _await_migrated_heads(state: LearnerState, returned_tasks: Collection[str]) -> LearnerState:
     """Keep both models until each served head has a finished successor. A return repeats the cycle."""
     assert state.cycle is not None
@@ -276,7 +312,11 @@ def promote_challenger(
 def _discard_challenger(
     state: LearnerState, sealed: SealedRound, cycle: Cycle, outcome: Outcome
 ) -> tuple[Step, LearnerState]:
-    """A head that is measurably as good as a finished challenger's counts as finished on its encoder."""
+    """A head that is measurably as good as a finished challenger's counts as finished on its encoder.
+
+    After a shift, it no longer counts as fitted to the sites that the comparison lacks. Theirs can be the
+    changed data, which no site reports again.
+    """
     served = restore_incumbent(replace(state, cycle=replace(cycle, outcome=outcome)))
     confirmed_fits = {
         task: replace(fit, encoder_version=served.encoder_version, site_fractions=other.site_fractions)
@@ -287,7 +327,14 @@ def _discard_challenger(
         if (fit := served.get_record(task).fit) and (other := state.get_record(task).fit)
     }
     step = Step(data=encode_challenger_step(ChallengerStep(action="discard")))
-    return step, served.replace_fits(confirmed_fits)
+    served = served.replace_fits(confirmed_fits)
+    unconfirmed_fits = {
+        task: remove_absent_sites(fit, sealed, task)
+        for task in cycle.changed_tasks
+        if cycle.reason is CycleReason.SHIFT and outcome == "discarded" and task in sealed.sums.tasks
+        if (fit := served.get_record(task).fit)
+    }
+    return step, served.replace_fits(unconfirmed_fits)
 
 
 def add_comparison_fields(

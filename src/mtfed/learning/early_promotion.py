@@ -20,7 +20,7 @@ from mtfed.learning.challenger import (
     promote_challenger,
 )
 from mtfed.learning.directive import Directive
-from mtfed.learning.fits import is_lagging
+from mtfed.learning.fits import has_outage, is_lagging
 from mtfed.learning.learner import Phase, PlanningContext, SealedRound, Step
 from mtfed.learning.schedule import compute_annealed_peak
 from mtfed.learning.state import LearnerState
@@ -77,6 +77,7 @@ class EarlyPromotion:
             task in step.changed_heads
             and (task in gains or not state.get_served_record(task).fit)
             and not is_lagging(state.get_record(task).fit, state.cycle)
+            and not has_outage(state, sealed, task)
             for task in list_replaced_tasks(sealed)
         ):
             return step, state

@@ -15,7 +15,13 @@ from mtfed.codec.outputs import join_heads, join_paths, split_model
 from mtfed.learning.budget_rounds import count_delivered_subjects, read_budget_weights, request_budget_weights
 from mtfed.learning.counts import compute_noise_ratio
 from mtfed.learning.directive import Directive, get_directive
-from mtfed.learning.fits import complete_fit, count_site_subjects, lacks_sites, record_finishing_round
+from mtfed.learning.fits import (
+    complete_fit,
+    count_site_subjects,
+    lacks_sites,
+    record_definition,
+    record_finishing_round,
+)
 from mtfed.learning.heads import HALF_GAIN_ABSENT_FRACTION
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.linear_algebra import sum_rows
@@ -128,6 +134,7 @@ def _advance_output(sealed: SealedRound, output: str) -> tuple[FinishingState, H
         budgets=read_budget_weights(sealed, output, bound=MEAN_BOUND),
     )
     fit = record_finishing_round(fit, site_ids, gain=weight / state.weight_sum)
+    fit = record_definition(fit, plan.settings.tasks[task])
     if is_last:
         return replace(state, means=(), is_complete=True), complete_fit(fit, directive.state)
     # The head's own bias is better only if its last steps had subjects that these rounds lack.

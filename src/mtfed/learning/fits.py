@@ -26,6 +26,8 @@ _MINIMUM_SITE_FRACTION = 0.7
 """A site counts as fitted from this value of `HeadFit.site_fractions`. It may miss one of four rounds."""
 _MAXIMUM_LAG = 0.1
 """A head whose lag exceeds this multiple of the peak rate has not followed the encoder."""
+_MIXED_DEFINITION = "mixed"
+"""It equals no `TaskSettings.definition`, so the head has a mismatch under each of them."""
 
 
 def list_mismatches(model: LearnerState | Incumbent, sealed: SealedRound, task: str) -> tuple[Mismatch, ...]:
@@ -113,6 +115,27 @@ def compute_unfitted_shares(fit: HeadFit | None, subject_counts: Mapping[str, in
     }
 
 
+def has_outage(state: LearnerState, sealed: SealedRound, task: str) -> bool:
+    """Return whether this round and the last one lack so many sites of the served head as would mark it."""
+    fit, counts = state.get_served_record(task).fit, count_site_subjects(sealed, task)
+    if fit is None or (head := sealed.base.heads.get(task)) is None:
+        return False
+    site_ids = {*sealed.task_sites[task], *head.site_weights, *head.withheld_sites}
+    absent_count = sum(
+        count
+        for site_id, count in counts.items()
+        if site_id not in site_ids and fit.site_fractions.get(site_id, 0.0) >= _MINIMUM_SITE_FRACTION
+    )
+    return absent_count > MAXIMUM_UNFITTED_SHARE * sum(counts.values())
+
+
+def remove_absent_sites(fit: HeadFit, sealed: SealedRound, task: str) -> HeadFit:
+    """Return `fit` without the sites that the round lacks, which then count as unfitted."""
+    site_ids = set(sealed.task_sites[task])
+    fractions = {site_id: value for site_id, value in fit.site_fractions.items() if site_id in site_ids}
+    return replace(fit, site_fractions=fractions)
+
+
 def record_training_steps(state: LearnerState, sealed: SealedRound, *, rate: float) -> LearnerState:
     """Record a training round at `rate`, which `state.cycle` already includes."""
     cycle, fits = state.cycle, {}
@@ -122,8 +145,13 @@ def record_training_steps(state: LearnerState, sealed: SealedRound, *, rate: flo
         if fit is None or fit.cycle_version != cycle.base_version:
             fit = HeadFit(cycle_version=cycle.base_version, definition=_get_definition(settings))
         lag = max(cycle.rate_sum - rate - fit.rate_sum, 0) * (1 - compute_head_rate(settings, rate))
-        fits[task] = replace(fit, rate_sum=max(cycle.rate_sum - lag, 0.0))
+        fits[task] = replace(record_definition(fit, settings), rate_sum=max(cycle.rate_sum - lag, 0.0))
     return replace(state.replace_fits(fits), encoder_version=sealed.plan.base_version + 1)
+
+
+def record_definition(fit: HeadFit, settings: TaskSettings) -> HeadFit:
+    """Record that a further round of the head's cycle had the labels of `settings`."""
+    return fit if fit.definition == _get_definition(settings) else replace(fit, definition=_MIXED_DEFINITION)
 
 
 def record_finishing_round(fit: HeadFit, site_ids: Collection[str], *, gain: float) -> HeadFit:

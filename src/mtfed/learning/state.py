@@ -146,7 +146,7 @@ class HeadFit(Struct, frozen=True, kw_only=True):
     cycle_version: Count
     """The `Cycle.base_version` of its last training round."""
     definition: str | None = None
-    """The `TaskSettings.definition` in its first round of that cycle."""
+    """The `TaskSettings.definition` in its rounds of that cycle, or "mixed" if they had several."""
     rate_sum: NonNegative = 0.0
     """The part of that cycle's `rate_sum` that it has followed. The remainder is its lag."""
     encoder_version: Count | None = None

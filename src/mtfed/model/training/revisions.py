@@ -37,7 +37,13 @@ def update_baselines(context: RoundContext) -> None:
     version = context.directive.cycle_version
     for task in dataset.labels:
         if task not in baselines or baselines[task].version != version:
-            baselines[task] = _replace_baseline(dataset, task, version, baselines.get(task))
+            baselines[task] = _replace_baseline(
+                dataset,
+                task,
+                version,
+                baselines.get(task),
+                has_cycle_ended=context.directive.checks_revisions,
+            )
         if (
             context.directive.checks_revisions
             and baselines[task].model_hash != context.inputs.base_model_hash
@@ -63,7 +69,9 @@ def anonymize_subjects(baseline: Baseline, subject_ids: Collection[int]) -> Base
     return replace(baseline, subjects=subjects.tobytes())
 
 
-def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Baseline | None) -> Baseline:
+def _replace_baseline(
+    dataset: Dataset, task: str, version: int, previous: Baseline | None, *, has_cycle_ended: bool
+) -> Baseline:
     baseline = Baseline(version=version, subjects=_sample_subjects(dataset, task).tobytes())
     if previous is None:
         return baseline
@@ -71,6 +79,8 @@ def _replace_baseline(dataset: Dataset, task: str, version: int, previous: Basel
     baseline = replace(baseline, earlier_losses=_list_losses(previous))
     if version < previous.version:  # A restore has brought back an earlier cycle.
         return replace(baseline, is_revised=is_revised or version < previous.revision_version)
+    if has_cycle_ended:  # The site has missed the cycle, so no model has trained on its revision.
+        return replace(baseline, is_revised=is_revised, revision_version=previous.revision_version)
     return replace(baseline, revision_version=version if is_revised else previous.revision_version)
 
 
