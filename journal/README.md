@@ -293,6 +293,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Rare heads that end without evidence](evidence-of-rare-heads.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [`exclude-absent` excluded sites that had not yet reconnected](exclusion-before-reconnection.md)
+- [An export deleted a user's `rules.toml`](export-deleted-a-users-rules.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
 - [Another program could read an export's files from two versions](export-files-of-two-versions.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
@@ -396,7 +397,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A missed export undid the next one's corrections](missed-export-undid-corrections.md)
 - [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
 - [The monitor checked a version that was not served](monitor-checked-unapproved-version.md)
+- [The monitor missed a code whose values had all become a sentinel](monitor-missed-sentinels.md)
 - [The monitor reported a stopped feed as an error of its options](monitor-refused-a-stopped-feed.md)
+- [`site monitor --until` crashed on an offset, and took a local time for UTC](monitor-until-with-an-offset.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
 - [Recalibration missed a class's frequency](multiclass-recalibration.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
@@ -642,4 +645,5 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Wrong answers of one key holder](wrong-answers.md)
 - [A placeholder or mistyped end released a wide row's outcomes for good](wrong-end-released-outcomes.md)
 - [A key holder that always answered wrongly stayed a key holder](wrong-key-holder-stayed.md)
+- [The evaluation named the wrong reason for missing counts](wrong-reason-for-missing-counts.md)
 - [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)
