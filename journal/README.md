@@ -172,6 +172,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A directory from Spark was refused after an append](appended-spark-directories.md)
 - [Appended subjects never validated](appended-subjects-never-validated.md)
 - [`admin apply` took 40 s on a busy machine](apply-on-a-busy-machine.md)
+- [Recorded attacks that stay open](attacks-that-stay-open.md)
 - [The audit passed versions that it had not recomputed](audit-recomputation.md)
 - [The audit compared no heads across a migration](audit-skipped-migrated-heads.md)
 - [The audit accepted a changed served model beside a migration's challenger](audit-skipped-served-model.md)
@@ -187,6 +188,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A spent budget ended without consent although the egress log had it](budget-known-only-to-the-log.md)
 - [A privacy budget ended without notice when site.toml was lost](budget-lost-with-configuration.md)
 - [Under a privacy budget, risks were predicted too low](budget-lowered-the-risks.md)
+- [The noise of a budget was taken for a fault](budget-noise-flagged.md)
 - [Refused rounds spent a privacy budget](budget-of-refused-rounds.md)
 - [Two running copies of a site released twice and were charged once](budget-of-two-copies.md)
 - [A spent privacy budget started again](budget-restart.md)
@@ -431,6 +433,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
 - [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
 - [An overloaded replica showed running sites as absent](overload-taken-for-absence.md)
+- [One site's oversized statistic ruined its heads](oversized-statistics.md)
 - [An overstated label count hid returns and skewed `coverage`](overstated-count-hid-returns.md)
 - [One overstated label count stopped a head and hid growth](overstated-count-uncapped.md)
 - [A flipped bit in a Parquet footer was read silently](parquet-footer-checksum.md)
@@ -598,7 +601,9 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
 - [Two kinds of billed diagnoses were known on the first day](two-more-billed-diagnoses.md)
+- [An invitation from release 0.5.0 outlived its operator's account](unattributed-invitations.md)
 - [Four sizes that grew past a fixed limit](unbounded-requests.md)
+- [The key holders trusted three statements of a site](unchecked-envelope-values.md)
 - [`device = "auto"` trusted any GPU](unchecked-gpu.md)
 - [Records, files and mapping lines vanished without a word](uncounted-records.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)

@@ -18,7 +18,7 @@
 
 **Correct sites.** The limits are sums of proven bounds. Sites of 5 to 2,000 subjects whose terms were all alike and extreme, with and without a sample, noise and a budget, reached at most .95 of the limit of a sum. A count equals its limit, less the rounding margin of 1%.
 
-**Result.** In the finder's case with `row_count`, the alert names the site, and mortality has an AUROC of .85 in place of .50. In process, with one of 6 sites faulty in one of the six finishing sums or of six training fields, the site was named and no score fell by more than .007.
+**Result.** In the finder's case with `row_count`, the alert names the site, and mortality has an AUROC of .85 in place of .50. In process, with one of 6 sites faulty in one of the six finishing sums or of 11 training fields, the site was named and no score fell by more than .007.
 
 **Cost.** The tasks of a faulty site lose its data: in that case they ended `stale`, and the three that needed the site for their quorum were not trained. A factor that keeps a field within its limit is still applied. That takes a smaller fault at a small site than at a large one, because a sum's limit grows with the subjects, and a correct gradient only with their root. A site without noise has no limit on its squared errors.
 
