@@ -174,7 +174,8 @@ def add_unlisted_sites(state: LearnerState, member_counts: LabelCounts) -> Learn
         if not (record.fit and record.fit.has_unlisted_sites):
             return record
         site_ids = {site_id for site_id, counts in member_counts.items() if task in counts}
-        fractions = dict.fromkeys(sorted(site_ids - record.fit.site_fractions.keys()), 1.0)
+        listed = record.fit.site_fractions
+        fractions = {site_id: 1.0 for site_id in sorted({*site_ids, *listed}) if listed.get(site_id, 1.0)}
         return replace(record, fit=replace(record.fit, site_fractions=fractions, has_unlisted_sites=False))
 
     def complete_model(model: ModelT) -> ModelT:

@@ -97,9 +97,18 @@ def _add_fits(records: Mapping[str, Any], fits: Mapping[str, Any], manifest: Man
     """No earlier release recorded a head's definition, so each gets its task's."""
     definitions = {task: settings.definition or None for task, settings in manifest.settings.tasks.items()}
     return dict(records) | {
-        task: records.get(task, {}) | {"fit": {"cycle_version": 0, "definition": definitions.get(task)} | fit}
+        task: records.get(task, {})
+        | {"fit": {"cycle_version": 0, "definition": definitions.get(task)} | _add_sites(fit, manifest, task)}
         for task, fit in fits.items()
     }
+
+
+def _add_sites(fit: dict[str, Any], manifest: Manifest, task: str) -> dict[str, Any]:
+    """List the last round's sites as fitted, because `exclude-absent` can precede the next plan."""
+    if not fit.get("has_unlisted_sites") or (head := manifest.heads.get(task)) is None:
+        return fit
+    fractions = dict.fromkeys((*head.site_weights, *head.withheld_sites), 1.0)
+    return fit | {"site_fractions": fractions | fit["site_fractions"]}
 
 
 def _convert_unversioned_state(manifest: Manifest) -> dict[str, Any]:
