@@ -43,5 +43,5 @@ The first four rounds had four different sets, one of them with sites 4 and 8, w
 
 **Cost.** A key holder can have a link that is up to four times as slow as the third fastest. An answer then takes up to 1.2 s longer, if the fastest links have 8 Mbit/s, and no longer if three have 80 Mbit/s (calculated).
 
-**Tests.** `test_the_key_holders_do_not_follow_the_estimates_of_equal_links` failed at all three loads. The P2 test passed 6 of 6 runs on three cores that other tests shared, with first estimates down to 6 Mbit/s.
+**Tests.** `test_the_key_holders_do_not_follow_the_estimates_of_equal_links` failed at all three loads. The P2 test passed 10 of 10 runs on three cores that other tests shared, with first estimates down to 6 Mbit/s.
 The sites of `create_ranked_sites` now have slow links, so that their order still follows their rates.

@@ -254,6 +254,8 @@ async def _start_epoch(
     # The directory that `user add` wrote may be only the original of the copy that its operator uses.
     current_names = {item.name for item in operators if item.directory.root in (operator_directories or [])}
     if names := sorted(set(list_operator_names(client.directory, archive.dump).values()) - current_names):
+        if unread_names := sorted(set(names) - {item.name for item in operators}):
+            print_line(f"No directory of these operators was read: {', '.join(unread_names)}.", style="bold")
         print_line(
             "A key is valid again if one of these operators has since revoked or replaced it from any other "
             f"directory: {', '.join(names)}. Before you start a replica, repeat this command with "
