@@ -6,6 +6,7 @@ added. A real one would also have to remove the other sites' terms.
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import torch
@@ -89,7 +90,7 @@ class HeldOutObserver:
         for field in fields:
             record = self._rounds[field.round_index]
             values = record.probe_statistics[site_id][self._task][field.name] / field.noise_scale
-            other_variance = 1 - 1 / record.directives[self._task].noise_site_counts[self._task]
+            other_variance = 1 - 1 / record.site_counts[self._task]
             new, constant = generator.normal(0, np.sqrt(other_variance), (2, len(values)))
             parts.append(values + new + field.constant_deviation * constants.setdefault(field.name, constant))
         residual, sizes = np.concatenate(parts), list(map(len, parts))
@@ -129,11 +130,14 @@ class HeldOutObserver:
     def _iterate_fields(self, index: int) -> Iterator[_Field]:
         record, task = self._rounds[index], self._task
         directive = record.directives[task]
+        # Sites beyond the quorum add shares too, and `constant_noise_variance` is lower for that.
+        noise_ratio = NOISE_RATIO * np.sqrt(record.site_counts[task] / directive.noise_site_counts[task])
+        create_field = partial(_create_field, index, noise_ratio)
         if task in directive.finishing_states:
             training, validation = (self._compute_finishing_terms(record, value) for value in (False, True))
             variance = directive.finishing_states[task].constant_noise_variance
             for name, bound in BOUNDS.items():
-                yield _create_field(index, name, bound, variance, training[name], validation[name])
+                yield create_field(name, bound, variance, training[name], validation[name])
         if task in directive.comparison_bounds:
             incumbent, challenger = (
                 (self._loss.compute_means(self._compute_outputs(model)) - self._targets).square().numpy()
@@ -141,8 +145,8 @@ class HeldOutObserver:
             )
             differences = np.clip((incumbent - challenger) / directive.comparison_bounds[task], -1, 1)
             terms = np.power.outer(differences, [1, 2, 0]) * comparison.TERM_WEIGHTS
-            yield _create_field(
-                index, comparison.FIELD_NAME, comparison.TERM_BOUND, CONSTANT_NOISE_VARIANCE, 0 * terms, terms
+            yield create_field(
+                comparison.FIELD_NAME, comparison.TERM_BOUND, CONSTANT_NOISE_VARIANCE, 0 * terms, terms
             )
 
     def _compute_outputs(self, model: Model) -> torch.Tensor:
@@ -181,15 +185,15 @@ class HeldOutObserver:
 
 
 def _create_field(
-    index: int, name: str, bound: float, constant_variance: float, *terms: np.ndarray
+    index: int, noise_ratio: float, name: str, bound: float, constant_variance: float, *terms: np.ndarray
 ) -> _Field:
     training, validation = (
-        part / np.maximum(np.linalg.norm(part, axis=1, keepdims=True), bound) / NOISE_RATIO for part in terms
+        part / np.maximum(np.linalg.norm(part, axis=1, keepdims=True), bound) / noise_ratio for part in terms
     )
     return _Field(
         round_index=index,
         name=name,
-        noise_scale=NOISE_RATIO * bound,
+        noise_scale=noise_ratio * bound,
         constant_deviation=np.sqrt(constant_variance),
         training_terms=training,
         validation_terms=validation,

@@ -5,6 +5,7 @@ all absent probes but the one that it studies, so that their absences do not hid
 """
 
 import multiprocessing
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 
@@ -47,6 +48,8 @@ class RoundRecord:
     absent: dict[str, Contribution]
     committed_sums: Contribution
     probe_statistics: dict[str, dict[str, TaskStatistics]]
+    site_counts: Mapping[str, int]
+    """By task, the sites in `committed_sums`. Each has added its share of the noise."""
 
     @property
     def is_training(self) -> bool:
@@ -77,6 +80,7 @@ def record_cycles(
                 if has_ended or (plan.code and _is_absent(probe, age, single_absence_age))
             }
             payloads, contributions = _train_sites(federation, plan, process_count)
+            committed = [part for site_id, part in contributions.items() if site_id not in absent_sites]
             yield RoundRecord(
                 cycle_index=cycle_index,
                 subspace=plan.code and plan.code.subspace,
@@ -90,9 +94,8 @@ def record_cycles(
                 },
                 sums=_add_contributions(list(contributions.values())),
                 absent={site_id: contributions[site_id] for site_id in absent_sites},
-                committed_sums=_add_contributions(
-                    [part for site_id, part in contributions.items() if site_id not in absent_sites]
-                ),
+                committed_sums=_add_contributions(committed),
+                site_counts=Counter(task for part in committed for task in part.tasks),
             )
             if has_ended:
                 if age < single_absence_age + 2 * _SINGLE_ABSENCE_ROUND_COUNT:
