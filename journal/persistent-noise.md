@@ -35,3 +35,20 @@ To adopt it, revert the commit that removes it, find a factor or a range of even
 
 **Its limit.** With it, one cycle is still .035 above release 0.4.3. White noise covers the weak directions of a gradient, and the strong ones are covered only by the task's other positives. Three times the noise covers few more directions,
 and those are the ones that predictions use. That explanation was reasoned, not measured.
+
+## A persistent half, and a white expansion
+
+Two more designs were tried at 6885fce2, where a rare task has the [added noise for many codes](noise-for-many-codes.md). Each cell is one run of `python -m benchmarks.exposure COHORT --cycle-count 1 --probe-count 0` on the same cohort and seed.
+Without the small probes, the rare task's exposure is about .03 higher than in the manual. The patches are not committed.
+
+| Noise | One cycle | The encoder's best filter | A viewer | Rare task's AUROC | Mean score | 12 natural sites, seed 71 |
+|---|---|---|---|---|---|---|
+| **Only fresh** | .78 / .74 | .75 / .64 | .64 / .58 | .835 | .807 | .7518 |
+| Half of the present variance is persistent, so a round's sum has no more noise | .77 / .72 | .73 / .62 | .65 / .58 | .818 | .801 | .7490 |
+| The expansion has twice its variance more, as fresh noise that is white along both axes | .77 / .75 | .72 / .62 | .64 / .58 | .834 | .807 | Not run |
+
+The second row's mean over 20 rounds keeps ten times the variance (calculated). The third covers the inputs of the expansion that 32 rows do not span. Neither moves the exposure by more than its standard error of .02, and the persistent half costs the rare task .017.
+So neither is in the tree, and the learning tests were not run with them.
+
+**What limits the observer** is probably not noise of this size, whether it can be averaged or not. With the small probes, it has .72 / .73 from all sums, and .61 / .64 without the encoder's sums and the versions' outputs.
+A design that meets .67 must thus remove over half of what the encoder adds. A [secret half of the subjects](noise-for-many-codes.md#every-encoder-has-the-added-noise) came nearest, and cost the rare task .044.
