@@ -52,6 +52,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [persistent-noise](persistent-noise.md) | Noise that an observer cannot average over the rounds, built and not adopted |
 | | [noise-for-many-codes](noise-for-many-codes.md) | Why exposure rose after release 0.4.3, and the noise that lowers it again |
 | | [bound-on-the-encoders-delta](bound-on-the-encoders-delta.md) | What a bound on one subject in the encoder's delta costs |
+| | [bound-on-a-validation-report](bound-on-a-validation-report.md) | What a bound on one subject in a validation report costs |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | | [limits-of-a-budget](limits-of-a-budget.md) | Which of the privacy faults are limits of the noise |

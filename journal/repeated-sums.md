@@ -26,3 +26,10 @@ The sites beyond the quorum already give the mean enough noise. So `FinishingSta
 **Cost.** In a small federation, the noise in the mean of the four rounds that count has 2.3 times its former variance, and a comparison's has 1.6 times (calculated). On four cases of the acceptance benchmark, no head's skill moved by over .001. With the [training head's noise](training-head-without-noise.md), the 12 natural sites score .7527 and .7522 with seeds 61 and 62, against .7524 and .7540.
 
 **Test.** `test_the_mean_of_five_rounds_keeps_the_noise_of_one`.
+
+## The benchmark gave its observer half of the noise
+
+The first whole run after this fix gave .66 / .73 for the only positive from the finishing sums alone, and .67 / .74 for the only validation positive, far above the simulation.
+Its task had 60 sites, of which any 30 add all of the noise. So the coordinator had lowered the constant variance to 0.2, but the observer still added only a quorum's noise to the site's part, and had half of the real sums' variance.
+It now adds that of every site in the sum. The same cycle then gives .62 / .70 and .62 / .71. Each cell has 24 targets and a standard error of .05, and no absence changes these sums.
+Their mean of .66 is therefore within its error of both the target and the simulation, and does not establish that the target is met.
