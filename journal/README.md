@@ -496,6 +496,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [After a restore, a shift of the data was never found again](restore-lost-a-shift.md)
 - [A restore revived a key that an operator had replaced](restore-misordered-key-changes.md)
 - [A restore undid a revocation](restore-revocations.md)
+- [A restore did not say that it had skipped an operator of 0.5.0](restore-skipped-an-earlier-operator.md)
 - [A used invitation worked again after a restore](restore-used-invitation.md)
 - [A restore dropped valid site keys](restore-valid-keys.md)
 - [Bugs left the list because their tests were weakened or deleted](restored-tests.md)
@@ -553,6 +554,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
 - [A power loss at a site could lose an exported version](site-power-loss.md)
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
+- [The sites of a head from an earlier release](sites-of-an-upgraded-head.md)
 - [A slow disk at the leader delays every round](slow-disk-at-the-leader.md)
 - [Key holders on very slow links counted as lost](slow-key-holders.md)
 - [A slow site missed every finishing round](slow-site-missed-the-finishing.md)
