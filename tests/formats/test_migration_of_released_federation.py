@@ -43,7 +43,9 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
             "init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}"
         )
         with released.run_service("coordinator", "run", "cluster/replica-1"):
-            await wait_for_released_build(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
+            await wait_for_released_build(
+                (tmp_path / "cluster/replica-1/data/metadata/metadata.sqlite").exists
+            )
             for site_id in ("alpha", "beta"):
                 await released.run_command("admin", "invite", site_id)
                 await released.enroll_site(site_id)
