@@ -8,7 +8,7 @@
 
 **Fix.** `evaluate`, `predict` and `recalibrate` also compare the key of the rules and the mapping, and do not use the labels until `data label`. Deriving them there was rejected, because those commands do not write the directory.
 
-**Wrong guess.** The key first included the version of the derivation, so the stored sample of release 0.5.0 lost its labels. Its key now counts too.
+**Wrong guess.** The key first included the version of the derivation, so the stored sample of release 0.5.0 lost its labels. Its key now counts too. So does the key before a proposal, because the first `evaluate` of another tool's directory stores one, and the second then refused the labels.
 
 **Still open.** The events are not compared. Their fingerprint has the files' modification times, so every copied directory would be refused.
 

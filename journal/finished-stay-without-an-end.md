@@ -12,4 +12,6 @@
 
 **Cost.** A later stay of that patient has no labels while it is ongoing.
 
+**Still open.** A definition with the exact code `HOSPITAL_DISCHARGE` does not see the event. A further test found that too late for a fix.
+
 **Tests.** The three with `finished_stay_without_an_end` in `test_standard_labels.py`.

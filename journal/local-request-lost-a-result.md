@@ -8,6 +8,8 @@
 
 **Fix.** Such a request is read on its own clock, where only 00:00 can be a date. Refusing it was rejected, because the manual allows it, and all of its times are comparable with each other.
 
-**Cost.** A client that sends UTC without offsets has a date, written as the local midnight, counted from the start of its day.
+**Wrong guess.** That first applied at every site, so `serve` differed from `predict` where the tables are in UTC without offsets. It now needs a data directory whose imports have offsets, and whose rules do not state `times_in_utc`.
+
+**Still open.** Elsewhere, such a request equals one in UTC: `test_a_request_without_offsets_at_a_site_that_states_utc`.
 
 **Test.** `test_a_request_follows_the_answers_and_the_zone_of_the_sites_imports`.

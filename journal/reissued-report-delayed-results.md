@@ -8,6 +8,8 @@
 
 **Fix.** The result's own versions decide. It has changed if the import has two of them with different codes, values or members, or if its status is a correction. It is then known at its last report, as are the members of a changed panel. A preliminary version does not count if a report that is not final accounts for it. Any other result keeps its first final report.
 
+**Wrong guesses,** which a further test found. All versions of a report first counted, so a value that had changed overnight got the time of the report's first version. A version is now kept only if each later one lists more results. And an empty `registered` version counted as a change.
+
 **Cost.** A later summary delays a corrected result. The export does not show which report brought the correction.
 
 **Still open.** If only an earlier import has the former value and the status stays `final`, the export equals an unchanged result with a summary. Comparing it with the stored value would last only until the next complete export repeats it.

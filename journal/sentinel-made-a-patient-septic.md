@@ -10,4 +10,6 @@
 
 **Rejected.** A `value_max` in the template needs a unit, and would silently remove the platelets of a site that counts them per microliter. Ignoring 9999 in every predicate would lose a result at an assay's limit. 999 is a real count of platelets.
 
+**Still open.** A mapping's factor converts the sentinel before a predicate sees it. A further test found that too late for a fix, and `test_a_converted_sentinel_is_no_change_from_the_baseline` shows it.
+
 **Test.** `test_a_sentinel_is_no_change_from_the_baseline`.

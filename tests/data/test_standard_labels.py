@@ -309,3 +309,22 @@ def test_a_label_in_hours_is_not_read_as_a_flagged_number(target, tmp_path):
     (path := tmp_path / "stay.csv").write_text(f"subject_id,prediction_time,label\n1,{ADMISSION},72 h\n")
     with pytest.raises(DataError, match="'72 h' is not a number"):
         target.import_text(f"subject_id,time,code\n1,{ADMISSION},HR\n", "--labels", path)
+
+
+@mark_open_bug("the sentinel is sought after the mapping's factor")
+def test_a_converted_sentinel_is_no_change_from_the_baseline(target):
+    rows = [f"{ADMISSION},HOSPITAL_ADMISSION,", f"{DISCHARGE},HOSPITAL_DISCHARGE,", f"{DATA_END},HR,80"]
+    rows += [f"{COLLECTION},LOINC//600-7,", f"{COLLECTION},CREA,88", f"{COLLECTION + HOUR},CREA,9999"]
+    target.import_text("subject_id,time,code,numeric_value\n" + "".join(f"1,{row}\n" for row in rows))
+    mapping = "local_code,code,factor\nCREA,LOINC//2160-0,0.0113\n"
+    (target.directory / "metadata/code_mapping.csv").write_text(mapping)
+    assert not any(target.derive_values("sepsis_onset"))
+
+
+@mark_open_bug("only a predicate that matches HOSPITAL_DISCHARGE//UNDATED sees that end")
+def test_an_exact_discharge_code_gives_no_label_to_a_stay_with_an_unknown_end(target):
+    target.import_fhir(create_encounter(end=None), create_observation(time=DATA_END))
+    run_command("data", "templates", "--output-directory", target.parent / "tasks")
+    path = target.parent / "tasks/first_week_outcome.yaml"
+    path.write_text(path.read_text().replace("{regex: ^HOSPITAL_DISCHARGE}", "HOSPITAL_DISCHARGE"))
+    assert target.derive_labels("first_week_outcome") == []

@@ -377,6 +377,22 @@ def test_a_corrected_result_is_not_known_at_another_earlier_report(target, is_in
     assert [time for _, time, _, value in events if value == 7] == [DISCHARGE]
 
 
+def test_a_report_that_is_issued_again_with_the_same_results_replaces_its_first_version(target):
+    first_report = create_report(["Observation/result"], COLLECTION + HOUR)
+    target.import_fhir(create_observation(valueQuantity={"value": 2}), first_report)
+    reports = first_report, create_report(["Observation/result"], DISCHARGE)
+    target.import_fhir(create_observation(valueQuantity={"value": 7}), *reports)
+    events = list_events(target.directory, CREATININE_CODE)
+    assert [time for _, time, _, value in events if value == 7] == [DISCHARGE]
+
+
+def test_a_version_without_a_result_is_no_change(target):
+    results = create_observation(status="registered"), create_observation(valueQuantity={"value": 2})
+    summary = create_report(["Observation/result"], DISCHARGE) | {"id": "summary"}
+    target.import_fhir(*results, create_report(["Observation/result"], COLLECTION + HOUR), summary)
+    assert target.list_known_times(CREATININE_CODE) == [COLLECTION + HOUR]
+
+
 def test_a_member_that_a_panel_gains_is_not_known_at_the_panels_first_report(target):
     panels = (
         create_observation("panel", "24321-2", hasMember=[create_reference(f"Observation/{name}")])

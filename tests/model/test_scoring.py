@@ -13,6 +13,8 @@ from polars.testing import assert_frame_equal
 import mtfed
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.preparation import add_proposals
+from mtfed.data.rules.records import RULES_FILE, Proposal
 from mtfed.protocol.errors import ConfigurationError, DataError, DataMismatchError, DataWarning
 from tests.support.commands import invoke_successfully
 from tests.support.exports import create_fhir_resources, create_patients, write_fhir_export
@@ -123,6 +125,12 @@ def test_labels_that_were_derived_from_other_events_are_not_used(model, tmp_path
         pl.read_parquet(path).remove(pl.col("code").str.contains("DEATH|DIED")).write_parquet(path)
     with warnings.catch_warnings(action="ignore"):
         assert not model.predict(directory, tasks=["death"])["label"].sum()
+
+
+def test_a_proposal_does_not_outdate_the_derived_labels(model, tmp_path):
+    directory = derive_cohort(tmp_path)
+    add_proposals(directory / RULES_FILE, [Proposal(static_codes=("OTHER",))])
+    assert model.predict(directory, tasks=["death"])["label"].count()
 
 
 def test_labels_that_were_derived_with_another_mapping_are_not_used(model, tmp_path):

@@ -17,8 +17,10 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.rules.code_table import CodeTable
 from mtfed.protocol.errors import DataError
+from tests.data.samples import state_rules
 from tests.serving.servers import list_predictions, run_server
 from tests.support.models import CREATININE, HEART_RATE, LACTATE
+from tests.support.open_bugs import create_open_case
 
 FIELDS = ("time", "code", "numeric_value", "text_value", "unit", "status", "modifier", "known_time")
 RESULTS = {CREATININE: (1.3, "mg/dL"), LACTATE: (1.6, "mmol/L"), HEART_RATE: (87, "/min")}
@@ -193,6 +195,27 @@ async def test_a_request_follows_the_answers_and_the_zone_of_the_sites_imports(t
             for offset in ("", "+08:00")
         ]
         assert answers[0] == pytest.approx(answers[1], rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    "offset", ["", create_open_case("+08:00", reason="under stated rules, it equals a time in UTC")]
+)
+async def test_a_request_without_offsets_at_a_site_that_states_utc(trained_exports, tmp_path, offset):
+    """Without `offset`, the site's tables are in UTC, and 16:00 is a date."""
+    time, prediction_time = "2024-06-03T16:00:00", "2024-06-03T18:30:00"
+    row = {"code": LACTATE, "numeric_value": 2.9}
+    earlier_row = {"code": HEART_RATE, "numeric_value": 80}
+    events, stored = (
+        [row | {"time": time + suffix}, earlier_row | {"time": f"2024-06-03T09:10:00{suffix}"}]
+        for suffix in ("", offset)
+    )
+    directory = import_patient(tmp_path, stored, prediction_time + offset)
+    state_rules(directory, times_in_utc=True, time_zone="Asia/Shanghai", midnight="date")
+    with warnings.catch_warnings(action="ignore"):
+        expected = mtfed.load_model(trained_exports[0]).predict(directory, tasks=["death"])["prediction"]
+    async with run_server(tmp_path / "log", trained_exports[0], "--data-directory", directory) as server:
+        actual = await score_patient(server, events, prediction_time)
+    assert actual == pytest.approx(expected.to_list(), rel=1e-5)
 
 
 def test_the_texts_of_earlier_patients_are_not_retained(trained_exports):

@@ -18,10 +18,12 @@ from mtfed.data.importing.result_ids import remove_superseded_rows, resolve_reen
 from mtfed.data.importing.units import UNITS_FILE
 from mtfed.data.meds.events import TIME_RANGE
 from mtfed.data.meds.parquet import read_table
+from mtfed.data.meds.reader import has_imported_offsets
 from mtfed.data.patient import StoredPatient
 from mtfed.data.rules.arrays import NULL_TIME, TextCache, create_series
 from mtfed.data.rules.proposals import list_new_zones, list_offsets
 from mtfed.data.rules.records import RULES_FILE, DataRules
+from mtfed.data.rules.selection import read_directory_rules
 from mtfed.data.rules.zones import HospitalZones
 from mtfed.data.sources.cells import ValueParser
 from mtfed.data.sources.csv.table import MISSING_MARKERS
@@ -79,6 +81,12 @@ class PatientImporter:
             self._changed_results = read_batch_record(directory, numbers[-1]).changed_results
         if directory and (directory / UNITS_FILE).exists():
             self._stored_units = read_table(directory / UNITS_FILE, UNIT_SCHEMA)
+        self._has_local_times = bool(
+            directory
+            and has_imported_offsets(directory)
+            and not read_directory_rules(directory).stated.times_in_utc
+        )
+        """Whether a time without an offset is local, because the site writes an offset with its times."""
         self._zones = HospitalZones.from_rules(rules)
         self._statuses = TextCache(
             lambda texts: pl.DataFrame(
@@ -123,7 +131,7 @@ class PatientImporter:
             has_offsets=offset is not None,
             proposed_zones=zones,
             warnings=warnings,
-            has_local_times=offset is None,
+            has_local_times=offset is None and self._has_local_times,
         )
 
     def _parse_results(self, events: pl.DataFrame, texts: Sequence[str | None]) -> pl.DataFrame:

@@ -15,7 +15,7 @@ from mtfed.data.sources.standard.table import (
     REPORT_CODE,
     RESULT_KIND,
 )
-from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, select_period_end
+from mtfed.data.store.facts import ESTIMATE, LINKED_IDS, RECORD_ID, select_period_end
 from mtfed.data.store.statuses import is_correction_status, is_preliminary_status
 from mtfed.data.store.versions import KNOWN_END_TIME, VERSIONS_COLUMN
 
@@ -60,12 +60,11 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
     if not (reports.height or panels.height):
         return rows
     members = panels.select(*_KEY, member_id=pl.col(LINKED_IDS).str.split(" ")).explode("member_id")
-    rows = rows.remove(code=REPORT_CODE)
+    preliminary_keys = _add_members(reports.remove(is_final).select(_KEY), members)
+    rows, reports = rows.remove(code=REPORT_CODE), _remove_replaced_reports(reports)
     first_final_time = KNOWN_END_TIME.filter(is_final).min().over(_KEY)
     times = _select_last_times(reports.remove(is_final, first_final_time < KNOWN_END_TIME), panels, members)
-    changed = _list_changed_results(
-        rows.join(times, _KEY, "semi"), _add_members(reports.remove(is_final).select(_KEY), members)
-    )
+    changed = _list_changed_results(rows.join(times, _KEY, "semi"), preliminary_keys)
     if changed.height:
         changed = _add_members(changed, members)
         last_times = _select_last_times(reports, panels, members).join(changed, _KEY, "semi")
@@ -79,6 +78,15 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
         pl.when(has_time).then(name).otherwise(f"{name}_right") for name in _REPORT_COLUMNS
     ).drop("^.*_right$")
     return pl.concat([rows, others], how="diagonal_relaxed")
+
+
+def _remove_replaced_reports(reports: pl.DataFrame) -> pl.DataFrame:
+    """Remove each version of a report that a later one replaces without listing more results."""
+    reports = reports.with_columns(result_count=pl.len().over("subject_id", "source_index", RECORD_NUMBER))
+    count = pl.col("result_count")
+    is_replaced = count >= count.cum_min().shift().over(*_KEY, RECORD_ID)
+    reports = reports.sort(KNOWN_END_TIME, maintain_order=True).reverse()
+    return reports.remove(is_replaced, pl.col(RECORD_ID) != "").drop("result_count")
 
 
 def _select_last_times(reports: pl.DataFrame, panels: pl.DataFrame, members: pl.DataFrame) -> pl.DataFrame:
@@ -107,12 +115,10 @@ def _list_changed_results(rows: pl.DataFrame, preliminary_keys: pl.DataFrame) ->
     A preliminary version does not count if it has a report that is not final, as `preliminary_keys` have.
     """
     status = pl.col("status")
-    is_preliminary = (
-        is_preliminary_status(status)
-        | status.eq_missing("registered")
-        | (pl.col("code") == EMPTY_RECORD_CODE)
+    is_preliminary = is_preliminary_status(status) | status.eq_missing("registered")
+    rows = rows.remove(code=EMPTY_RECORD_CODE).join(
+        preliminary_keys.unique().with_columns(has_report=True), _KEY, "left"
     )
-    rows = rows.join(preliminary_keys.unique().with_columns(has_report=True), _KEY, "left")
     content = pl.struct("code", "numeric_value", "text_value", "unit", LINKED_IDS).hash()
     versions = (
         rows.remove(is_preliminary, "has_report")

@@ -107,7 +107,7 @@ class MedsReader:
         files = self.event_files
         column_zones = sorted(set(filter(None, (file.get_zone("time") for file in files))))
         has_offsets = any(_count_facts(file, "utc_offset_seconds") for file in files)
-        has_offsets = has_offsets or _has_imported_offsets(self.directory)
+        has_offsets = has_offsets or has_imported_offsets(self.directory)
         return add_zone_facts(self.stored_rules, column_zones, has_offsets=has_offsets, policy=self.policy)
 
     @functools.cached_property
@@ -350,7 +350,7 @@ def add_zone_facts(
     return rules
 
 
-def _has_imported_offsets(directory: Path) -> bool:
+def has_imported_offsets(directory: Path) -> bool:
     """An import refuses a mixture of times with and without an offset, so the last that had any decides."""
     records = (read_batch_record(directory, number) for number in reversed(list_batch_numbers(directory)))
     return next((record.has_offsets for record in records if record.has_offsets is not None), False)

@@ -46,12 +46,13 @@ def _read_rules(directory: Path, site_rules: StatedRules | None) -> DataRules:
 
 
 def compute_reading_key(directory: Path, site_rules: StatedRules | None) -> Digest:
-    return hash_bytes(encode([_READING_VERSION, *_list_reading_inputs(directory, site_rules)]))
+    return hash_bytes(
+        encode([_READING_VERSION, *_list_reading_inputs(directory, _read_rules(directory, site_rules))])
+    )
 
 
-def _list_reading_inputs(directory: Path, site_rules: StatedRules | None) -> list[object]:
+def _list_reading_inputs(directory: Path, rules: DataRules) -> list[object]:
     """List what decides the reading of unchanged events. An import's proposals apply to its own rows."""
-    rules = _read_rules(directory, site_rules)
     proposals = [replace(item, label_codes={}) for item in rules.proposed if not item.batch]
     zones = sorted({name for item in rules.proposed for name in item.time_zones})
     paths = (directory / name for name in (layout.MAPPING_FILE, layout.METADATA_FILE))
@@ -64,15 +65,23 @@ def find_outdated_labels(directory: Path, tasks: Iterable[str]) -> dict[str, str
     reason = (
         f"its labels were derived with other rules or another mapping; run `mtfed data label {directory}`"
     )
-    reasons = {}
-    for task in tasks:
-        if record := read_derivation(directory, task):
-            inputs = _list_reading_inputs(directory, record.site_rules or None)
-            # The key of release 0.5.0 has no version.
-            keys = (hash_bytes(encode([*version, *inputs])) for version in ([_READING_VERSION], []))
-            if record.reading_key not in keys:
-                reasons[task] = reason
-    return reasons
+    return {
+        task: reason
+        for task in tasks
+        if (record := read_derivation(directory, task))
+        and record.reading_key not in _iterate_valid_keys(directory, record.site_rules or None)
+    }
+
+
+def _iterate_valid_keys(directory: Path, site_rules: StatedRules | None) -> Iterator[Digest]:
+    """Yield the current key, and those before each proposal that reading the directory has added."""
+    rules = _read_rules(directory, site_rules)
+    indexes = [index for index, item in enumerate(rules.proposed) if not item.batch]
+    for count in (len(rules.proposed), *indexes):
+        proposed = tuple(item for index, item in enumerate(rules.proposed) if item.batch or index < count)
+        inputs = _list_reading_inputs(directory, replace(rules, proposed=proposed))
+        # The key of release 0.5.0 has no version.
+        yield from (hash_bytes(encode([*version, *inputs])) for version in ([_READING_VERSION], []))
 
 
 class Part(NamedTuple):

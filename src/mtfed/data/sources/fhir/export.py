@@ -25,10 +25,10 @@ from mtfed.data.sources.files import SourceContext
 from mtfed.data.sources.standard import codes
 from mtfed.data.sources.standard.encounters import ENCOUNTER_SCHEMA, list_encounter_events
 from mtfed.data.sources.standard.report import ReadReport
-from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER, StandardTable
+from mtfed.data.sources.standard.table import EMPTY_RECORD_CODE, RECORD_NUMBER, REPORT_CODE, StandardTable
 from mtfed.data.sources.time_columns import TimeParser
 from mtfed.data.store.batch_writer import BatchWriter
-from mtfed.data.store.facts import ENCOUNTER_ID, LINKED_IDS, RECORD_VERSION
+from mtfed.data.store.facts import ENCOUNTER_ID, LINKED_IDS, RECORD_ID, RECORD_VERSION
 from mtfed.data.store.statuses import list_unknown_statuses
 from mtfed.protocol.errors import DataError
 
@@ -231,7 +231,10 @@ class _FileReader:
 
     def _take_frame(self) -> pl.DataFrame:
         rows = pl.DataFrame(self._events, _EVENT_SCHEMA, orient="row")
-        rows = rows.with_columns(pl.coalesce(pl.col("result_id").replace("", None), "key"))
+        rows = rows.with_columns(
+            pl.coalesce(pl.col("result_id").replace("", None), "key"),
+            pl.when(code=REPORT_CODE).then("key").alias(RECORD_ID),
+        )
         encounters = pl.DataFrame(self._encounters, {**_VERSION_SCHEMA, **ENCOUNTER_SCHEMA}, orient="row")
         rows, encounters = (table.with_columns(_select_version()) for table in (rows, encounters))
         self._events, self._encounters = [], []
