@@ -8,6 +8,7 @@ from mtfed.storage.etcd.decisions import ReplicaReport, Role, create_drained_att
 from tests.storage.test_drain import assert_halt
 
 _COLD_START_TIMEOUT_SECONDS = 20
+_REJOIN_TIMEOUT_SECONDS = 60
 
 
 @pytest.mark.parametrize("new_cluster", [5], indirect=True)
@@ -32,7 +33,8 @@ async def test_a_replica_that_has_missed_a_drain_returns_during_a_power_loss(clu
     cluster.kill_all()
     returned.start()
     await cluster.wait_for_log(returned, "Missing:")
-    await cluster.start(*others)
+    async with asyncio.timeout(_REJOIN_TIMEOUT_SECONDS):
+        await cluster.start(*others)
     await cluster.wait_until(lambda: returned.is_ready)
     await cluster.start(drained)
     await cluster.verify_writes()
@@ -47,7 +49,8 @@ async def test_an_empty_disk_adopts_a_drain_until_it_ends(cluster):
     await cluster.start(wiped)
     cluster.kill_all()
     copies = {replica: replica.copy_disk() for replica in (others[0], wiped)}
-    await cluster.start(*others, wiped)
+    async with asyncio.timeout(_REJOIN_TIMEOUT_SECONDS):
+        await cluster.start(*others, wiped)
     await cluster.start(drained)
     for replica in others[1:]:
         replica.kill()
