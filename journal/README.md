@@ -477,7 +477,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [Under a budget, a refusal of the data is an exact test (open)](refusals-under-a-budget.md)
 - [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
-- [A reissued report delayed unchanged results, and another report released a corrected one](reissued-report-delayed-results.md)
+- [A reissued report delayed unchanged results, and another report released a corrected one (partly open)](reissued-report-delayed-results.md)
 - [A cold start of four replicas took over 20 s under load](relay-handshakes.md)
 - [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)

@@ -4,6 +4,8 @@
 
 **Cause.** A label with a unit is refused, but `h` was the flag "high".
 
-**Fix.** A label that ends in a lower-case `h` is refused too. `6.8 H` stays a flagged number, as laboratories write it.
+**Fix.** A label that ends in `h` or `H` is refused too.
+
+**Cost.** A label such as `6.8 H` must lose its flag.
 
 **Test.** `test_a_label_in_hours_is_not_read_as_a_flagged_number`.

@@ -305,9 +305,10 @@ def test_a_sentinel_is_no_change_from_the_baseline(target, code, values, expecte
     assert any(target.derive_values("sepsis_onset")) == expected
 
 
-def test_a_label_in_hours_is_not_read_as_a_flagged_number(target, tmp_path):
-    (path := tmp_path / "stay.csv").write_text(f"subject_id,prediction_time,label\n1,{ADMISSION},72 h\n")
-    with pytest.raises(DataError, match="'72 h' is not a number"):
+@pytest.mark.parametrize("cell", ["72 h", "72 H"])
+def test_a_label_in_hours_is_not_read_as_a_flagged_number(target, tmp_path, cell):
+    (path := tmp_path / "stay.csv").write_text(f"subject_id,prediction_time,label\n1,{ADMISSION},{cell}\n")
+    with pytest.raises(DataError, match=f"'{cell}' is not a number"):
         target.import_text(f"subject_id,time,code\n1,{ADMISSION},HR\n", "--labels", path)
 
 

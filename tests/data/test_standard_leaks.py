@@ -336,7 +336,9 @@ def create_results_of_report(is_in_panel, *results):
 
 @pytest.mark.parametrize("is_in_panel", [False, True])
 @pytest.mark.parametrize("history", ["single", "repeated", "preliminary"])
-@pytest.mark.parametrize("identifier", ["report", ""])
+@pytest.mark.parametrize(
+    "identifier", [create_open_case("report", reason="it equals a report that also corrects the result"), ""]
+)
 def test_an_extended_report_does_not_delay_an_unchanged_result(target, is_in_panel, history, identifier):
     result = create_observation(valueQuantity={"value": 2})
     preliminary = create_observation(valueQuantity={"value": 1}, status="preliminary")
@@ -377,10 +379,11 @@ def test_a_corrected_result_is_not_known_at_another_earlier_report(target, is_in
     assert [time for _, time, _, value in events if value == 7] == [DISCHARGE]
 
 
-def test_a_report_that_is_issued_again_with_the_same_results_replaces_its_first_version(target):
+@pytest.mark.parametrize("added", [[], ["Observation/added"]])
+def test_a_report_that_is_issued_again_replaces_its_first_version(target, added):
     first_report = create_report(["Observation/result"], COLLECTION + HOUR)
     target.import_fhir(create_observation(valueQuantity={"value": 2}), first_report)
-    reports = first_report, create_report(["Observation/result"], DISCHARGE)
+    reports = first_report, create_report(["Observation/result", *added], DISCHARGE)
     target.import_fhir(create_observation(valueQuantity={"value": 7}), *reports)
     events = list_events(target.directory, CREATININE_CODE)
     assert [time for _, time, _, value in events if value == 7] == [DISCHARGE]

@@ -81,12 +81,10 @@ def apply_report_times(rows: pl.DataFrame) -> pl.DataFrame:
 
 
 def _remove_replaced_reports(reports: pl.DataFrame) -> pl.DataFrame:
-    """Remove each version of a report that a later one replaces without listing more results."""
-    reports = reports.with_columns(result_count=pl.len().over("subject_id", "source_index", RECORD_NUMBER))
-    count = pl.col("result_count")
-    is_replaced = count >= count.cum_min().shift().over(*_KEY, RECORD_ID)
-    reports = reports.sort(KNOWN_END_TIME, maintain_order=True).reverse()
-    return reports.remove(is_replaced, pl.col(RECORD_ID) != "").drop("result_count")
+    """Keep the last version of each report with an `id`, because it may have changed any of its results."""
+    return reports.remove(
+        pl.col(RECORD_ID) != "", KNOWN_END_TIME.max().over(*_KEY, RECORD_ID) > KNOWN_END_TIME
+    )
 
 
 def _select_last_times(reports: pl.DataFrame, panels: pl.DataFrame, members: pl.DataFrame) -> pl.DataFrame:

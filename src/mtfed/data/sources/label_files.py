@@ -32,7 +32,7 @@ from mtfed.protocol.base import Name
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 
-_HOURS = re.compile(r"\d\s*h$")
+_HOURS = re.compile(r"\d\s*[hH]$")
 """A result with this ending is flagged as high, but a label may be a duration."""
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
 
