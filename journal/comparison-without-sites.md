@@ -12,7 +12,7 @@
 
 **Fix.**
 
-1. A task has an outage if a comparison and the round before it both lack sites of the served head with over 5% of the subjects. Two rounds are required so that absences which change in every round do not count. There is then no early promotion, because an unfinished head has no `sites` mismatch. A first version allowed it for a changed task, and served a mean of -.17 for .25 without a mark. At the end of a requested cycle, such a task counts only with changed data or a loss beyond 2%, and the challenger wins no tie.
+1. A task has an outage if a comparison and the round before it both lack sites of the served head with over 5% of the subjects. Two rounds are required so that absences which change in every round do not count. There is then no early promotion, because an unfinished head has no `sites` mismatch. A first version allowed it for a changed task, and served a mean of -.17 for .25 without a mark.
 2. If a `shift` challenger is discarded, the served heads of the changed tasks no longer count as fitted to the sites that the comparison lacked. Over 5% of the subjects give a `sites` mismatch, and their return starts a cycle.
 3. A site whose first round of a cycle comes after that cycle's end keeps its revision.
 
@@ -22,8 +22,10 @@
 | Count the challenger's new mismatch as a loss of 5% for each task | With 14 tasks, one outage would outweigh a new task's head |
 | Record each site's share of the training rounds | It adds a value for each site and task to every plan |
 
-**Cost.** While over 5% of a task's subjects are down, `admin retrain` keeps the served model, until the sites return or `admin exclude-absent` removes them and the command is repeated. Changed data then reaches the predictions only at the cycle's end. A discarded `shift` challenger beside such an absence costs another cycle. No format changes, and no arithmetic of a first cycle.
+**A part that was undone.** Commit 1b79e4b8 also ignored the gain of an unchanged task with an outage at the end of a requested cycle. An independent retest corrected a site's labels just before `admin retrain`, while another site was down. No round had reported the revision, so a gain of 13% was ignored, and the mean risk stayed at .134 for .287, `converged`. A request can replace any other cause of a cycle, so its data is not known to be unchanged.
 
-**What remains.** A cycle with another reason can still win through an outage, because a discard would lose its cause, such as an added code. Its heads are then `stale` until the sites' return has repaired them. If a comparison waits for a quorum, the absences that count are those of its last round.
+**Cost.** While over 5% of a task's subjects are down, changed data reaches the predictions only at the cycle's end. A discarded `shift` challenger beside such an absence costs another cycle. No format changes, and no arithmetic of a first cycle.
+
+**What remains.** At a cycle's end, a challenger can still win through an outage. Its heads are then `stale` until the sites' return has repaired them. And the second case remains if another reason, such as a request, starts the cycle before the revision is reported. Marking the heads after any discard would cost a federation with constant absences a further cycle each time, and was not tried. Both are expected failures. If a comparison waits for a quorum, the absences that count are those of its last round.
 
 **Tests.** `tests/learning/test_challenger_outages.py`.

@@ -14,7 +14,7 @@ from tests.learning.linear_sites import (
     split_subjects,
 )
 from tests.learning.test_deferred_migrations import RARE_SITES, MigratingFederation
-from tests.support.open_bugs import check_setup
+from tests.support.open_bugs import check_setup, create_open_case, mark_open_bug
 
 ABSENT_SITES = {"site-00"}
 
@@ -43,6 +43,7 @@ def run_until(federation, condition, absent_sites=()):
     pytest.fail(f"the condition does not hold after 60 rounds: {federation.state.cycle}")
 
 
+@mark_open_bug("a challenger that lacks a site fits the sites of the comparison better")
 def test_a_challenger_that_lacks_a_site_does_not_replace_a_correct_model(tmp_path):
     federation = train_federation(tmp_path, first_offset=1.5)
     expected = predict_mean(federation)
@@ -52,10 +53,23 @@ def test_a_challenger_that_lacks_a_site_does_not_replace_a_correct_model(tmp_pat
     assert federation.run_round().heads["days"].state == "converged"
 
 
-def test_a_revision_reaches_the_model_although_its_site_has_missed_the_comparison(tmp_path):
+def test_a_requested_cycle_serves_a_revision_during_the_outage_of_another_site(tmp_path):
+    federation = train_federation(tmp_path)
+    federation.set_dataset("site-01", split_subjects(create_site_rows(1, offset=2)))
+    federation.retraining_count += 1
+    run_until(federation, lambda cycle: cycle.outcome, ABSENT_SITES)
+    assert federation.state.cycle.outcome == "promoted"
+    assert federation.manifest.heads["days"].mismatches == ("sites",)
+
+
+@pytest.mark.parametrize(
+    "is_requested", [False, create_open_case(True, reason="the request's cycle replaces the site's baseline")]
+)
+def test_a_revision_reaches_the_model_although_its_site_has_missed_the_comparison(tmp_path, is_requested):
     federation = train_federation(tmp_path)
     federation.set_dataset("site-00", split_subjects(create_site_rows(0, offset=2)))
-    run_until(federation, lambda cycle: cycle.reason is CycleReason.SHIFT)
+    federation.retraining_count += is_requested
+    run_until(federation, lambda cycle: cycle.phase == "training")
     run_until(federation, lambda cycle: cycle.phase == "finishing", ABSENT_SITES)  # No early promotion.
     run_until(federation, lambda cycle: cycle.finishing_round_count == ROUND_COUNT)
     federation.run_round(absent_sites=ABSENT_SITES)

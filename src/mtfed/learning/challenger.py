@@ -9,13 +9,7 @@ from msgspec.structs import replace
 from mtfed.codec import hash_head
 from mtfed.codec.challenger import ChallengerStep, encode_challenger_step
 from mtfed.learning.directive import Directive, get_directive, get_state
-from mtfed.learning.fits import (
-    has_outage,
-    is_finished_on_encoder,
-    list_finishings,
-    list_mismatches,
-    remove_absent_sites,
-)
+from mtfed.learning.fits import is_finished_on_encoder, list_finishings, list_mismatches, remove_absent_sites
 from mtfed.learning.learner import PlanningContext, SealedRound, Step
 from mtfed.learning.state import Cycle, Incumbent, LearnerState, Outcome
 from mtfed.learning.training_phase import create_frozen_directive
@@ -134,22 +128,6 @@ def prefers_challenger(
     return total > 0 or (total == 0 and wins_tie)
 
 
-def _select_valid_gains(state: LearnerState, sealed: SealedRound, cycle: Cycle) -> dict[str, PairedGain]:
-    """Return the gains that an outage cannot explain. See journal/comparison-without-sites.md.
-
-    A challenger that lacks some sites fits the others better. Only a request can be repeated, so a cycle with
-    another reason keeps all gains: its heads have a `sites` mismatch, which the sites' return repairs.
-    """
-    return {
-        task: gain
-        for task, gain in cycle.gains.items()
-        if cycle.reason is not CycleReason.REQUEST
-        or task in cycle.changed_tasks
-        or gain.value < -TOLERATED_LOSS
-        or not (task in sealed.sums.tasks and has_outage(state, sealed, task))
-    }
-
-
 def _judge_challenger(state: LearnerState, sealed: SealedRound, cycle: Cycle, tasks: set[str]) -> bool:
     """Return `prefers_challenger` after the comparison. `tasks` are those of `list_replaced_tasks`."""
     challenger, incumbent = sealed.parent, sealed.incumbent
@@ -161,14 +139,13 @@ def _judge_challenger(state: LearnerState, sealed: SealedRound, cycle: Cycle, ta
         return (new < old) + evidence_change * (cycle.gains.get(task) == UNKNOWN_GAIN)
 
     ratios = {task: _compute_precision_ratio(state, task) for task in cycle.gains}
-    gains = _select_valid_gains(state, sealed, cycle)
     return prefers_challenger(
-        gains,
+        cycle.gains,
         changed_tasks=(*cycle.changed_tasks, *(task for task in ratios if ratios[task] > _PRECISION_RATIO)),
         new_task_count=len(tasks.difference(incumbent.heads)),
         repaired_task_count=sum(map(count_repairs, tasks.intersection(incumbent.heads))),
         noisier_tasks=[task for task in ratios if ratios[task] < 1 / _PRECISION_RATIO],
-        wins_tie=cycle.reason not in _DATA_REASONS and gains == cycle.gains,
+        wins_tie=cycle.reason not in _DATA_REASONS,
     )
 
 
