@@ -166,7 +166,7 @@ def test_the_command_erases_the_patient_from_the_sites_state(append_rows, direct
     dataset = load_site_dataset(
         directory, features=FEATURES, tasks=TASKS, cache_directory=state.cache_directory
     )
-    baseline = revisions._replace_baseline(dataset.training, "death", 1, None)
+    baseline = revisions._replace_baseline(dataset.training, "death", 1, None, has_cycle_ended=False)
     state.write_file(state.baselines_path, StoredBaselines(tasks={"death": baseline, "grade/0": baseline}))
 
     def list_copies():
