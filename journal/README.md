@@ -480,6 +480,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A reissued report delayed unchanged results, and another report released a corrected one (partly open)](reissued-report-delayed-results.md)
 - [A cold start of four replicas took over 20 s under load](relay-handshakes.md)
 - [The simulator's relays did not recover on an overloaded machine](relays-under-overload.md)
+- [The checks of release 0.6.0](release-0.6.0.md)
 - [A removed task kept its diverged head](removed-head-missed-the-reset.md)
 - [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
