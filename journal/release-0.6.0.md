@@ -28,7 +28,7 @@ Of the six earlier cohorts, these are the two slowest and the two that the dampi
 
 The phases are the medians of the first 12 rounds. The last site was mostly one at 1 Mbps with several times the median's labels, on a slower core; on 603 it was always the one with 15,600.
 
-**The damping brought the two slowest cohorts to their target sooner, but two of the four now end below it.** On both, the finishing rounds lowered a small task: `delirium` by .008, and `septic_shock` by at least .005.
+**The damping brought the two slowest cohorts to their target sooner, but two of the four now end below it.** On both, the finishing rounds lowered a small task: `delirium` by .008, and `septic_shock` by .028.
 `hypoglycemia` fell by .016 during the training. The noise differs between runs, so one run cannot show whether the damping caused this. It is a known issue, and was found too late for an attempt.
 
 ### The runs before the damping
