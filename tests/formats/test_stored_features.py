@@ -1,5 +1,6 @@
 """What the optional features of any release have stored must open, and stay usable."""
 
+import contextlib
 import json
 import tarfile
 from pathlib import Path
@@ -9,6 +10,7 @@ import polars as pl
 import pytest
 from polars.testing import assert_frame_equal
 
+import mtfed
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import open_backup
 from mtfed.admin.client import AdminClient
@@ -16,6 +18,7 @@ from mtfed.admin.restore import restore_cluster
 from mtfed.coordinator.replica import run_replica
 from mtfed.model.inference.export import load_export
 from mtfed.protocol.cluster import Service
+from mtfed.protocol.errors import StaleHeadWarning
 from mtfed.reporting.model_card import ModelCard
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.privacy_ledger import LedgerFile
@@ -32,6 +35,7 @@ from tests.formats.feature_sample import (
     read_report,
 )
 from tests.formats.sample import (
+    ENCODER,
     list_sites,
     move_replica,
     run_in_background,
@@ -111,7 +115,11 @@ async def test_a_challenger_and_a_privacy_budget_continue(sample, address):
 
 @pytest.mark.parametrize("name", EXPORT_NAMES)
 def test_an_export_gives_the_same_predictions(name):
-    assert_frame_equal(predict_rows(name), pl.read_parquet(f"{name}.parquet"), abs_tol=1e-4)
+    """The noise of a sample's privacy budget can leave a head stale, of which each prediction must warn."""
+    has_stale_head = bool(mtfed.load_model(name, permitted_encoder=ENCODER).stale_tasks)
+    with pytest.warns(StaleHeadWarning) if has_stale_head else contextlib.nullcontext():
+        predictions = predict_rows(name)
+    assert_frame_equal(predictions, pl.read_parquet(f"{name}.parquet"), abs_tol=1e-4)
 
 
 def test_an_approval_names_its_export():

@@ -187,7 +187,8 @@ def test_a_result_has_no_part_that_these_tests_omit():
             "step_scales",
             "largest_step_sum",
             "largest_noise_rms",
-        ),  # Constants, and two that stay at the site.
+            "field_limits",
+        ),  # Constants, and three that stay at the site.
     }
 
 
