@@ -26,6 +26,6 @@
 
 **Cost.** While over 5% of a task's subjects are down, changed data reaches the predictions only at the cycle's end. A discarded `shift` challenger beside such an absence costs another cycle. No format changes, and no arithmetic of a first cycle.
 
-**What remains.** At a cycle's end, a challenger can still win through an outage. Its heads are then `stale` until the sites' return has repaired them. And the second case remains if another reason, such as a request, starts the cycle before the revision is reported. Marking the heads after any discard would cost a federation with constant absences a further cycle each time, and was not tried. Both are expected failures. If a comparison waits for a quorum, the absences that count are those of its last round.
+**What remains.** At a cycle's end, a challenger can still win through an outage. Its heads are then `stale` until the sites' return has repaired them. And the second case remains if another reason, such as a request, starts the cycle before the revision is reported. Marking the heads after any discard would cost a federation with constant absences a further cycle each time, and was not tried. It also remains if the comparison waits for another task's quorum, because the gain is of its first round and the absences of its last. Removing the sites in the round that measures the gain was not tried. All three are expected failures.
 
 **Tests.** `tests/learning/test_challenger_outages.py`.

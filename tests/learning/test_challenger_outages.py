@@ -9,6 +9,7 @@ from tests.learning.linear_sites import (
     REGRESSION,
     create_federation,
     create_rows,
+    define_value,
     finish_cycle,
     predict_means,
     split_subjects,
@@ -77,6 +78,30 @@ def test_a_revision_reaches_the_model_although_its_site_has_missed_the_compariso
     assert federation.manifest.heads["days"].mismatches == ("sites",)
     run_until(federation, lambda cycle: cycle.outcome == "promoted" and cycle.has_ended)
     assert predict_mean(federation) == pytest.approx(2 / 4, abs=0.1)
+
+
+@mark_open_bug("a gain is of the comparison's first round, and the absences are of its last")
+def test_a_revision_is_served_or_marked_if_the_comparison_waits_for_its_site(tmp_path, monkeypatch):
+    def create_two_task_rows(seed, offset=0.0):
+        rows = create_site_rows(seed, offset)
+        if seed < 2:
+            rows.labels["other"] = create_rows(500, {"other": define_value(1)}, seed=seed).labels["other"]
+        return rows
+
+    tasks = {"days": REGRESSION, "other": REGRESSION}
+    federation = create_federation(tmp_path, tasks, map(create_two_task_rows, range(4)))
+    finish_cycle(federation)
+    federation.set_dataset("site-00", split_subjects(create_two_task_rows(0, offset=2)))
+    monkeypatch.setattr("mtfed.learning.early_promotion.is_clearly_ahead", lambda gains: False)
+    # The other sites measure a loss of 16%, but are too small for that to outweigh the prior.
+    monkeypatch.setattr(
+        "mtfed.learning.challenger.prefers_challenger", lambda gains, **_: gains["days"].value > 0
+    )
+    run_until(federation, lambda cycle: cycle.finishing_round_count == ROUND_COUNT and not cycle.has_ended)
+    federation.run_round(absent_sites=ABSENT_SITES)
+    check_setup(federation.state.cycle.outcome is None, "the comparison waits")
+    federation.run_round()
+    assert federation.state.cycle.outcome == "promoted" or federation.manifest.heads["days"].state == "stale"
 
 
 def test_a_site_reports_its_revision_after_a_discarded_cycle_that_it_has_missed(tmp_path):
