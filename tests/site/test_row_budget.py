@@ -36,11 +36,20 @@ def reduce_head_subject_limit(monkeypatch):
     monkeypatch.setattr(local_trainer, "compute_head_subject_limit", lambda _: 1700)
 
 
-def run_rounds(directory, *, round_count=2, training=NOISELESS, seconds_per_row=0, **changes):
+def run_rounds(
+    directory,
+    *,
+    pace="continuous",
+    subject_count=3000,
+    round_count=2,
+    training=NOISELESS,
+    seconds_per_row=0,
+    **changes,
+):
     """Return each round's result, and its rows by whether they have a gradient."""
     definition, model = define_federation(directory)
-    sites = Cohort(3000, seed=1).split_sites(2)
-    settings = Settings(tasks=TASKS, pace="continuous", training=training)
+    sites = Cohort(subject_count, seed=1).split_sites(2)
+    settings = Settings(tasks=TASKS, pace=pace, training=training)
     policy = Policy(allows_reduced_encoder_noise=True)
     plan = InProcessFederation(
         definition, model, settings=settings, datasets=sites, policy=policy
@@ -94,6 +103,23 @@ def test_each_delta_of_a_slow_large_site_has_the_direction_of_a_fast_ones(limits
         assert first_counts == second_counts
         assert first.coefficients.tobytes() == second.coefficients.tobytes()
         assert first.tasks == second.tasks
+
+
+@pytest.mark.parametrize(
+    ("pace", "subject_count"),
+    [("continuous", 200), ("continuous", 3000), ("fixed", 3000)],
+    ids=["small site", "small federation", "fixed pace"],
+)
+def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, tmp_path):
+    """Each trainer answers the same assignment twice."""
+    expected, *results = (
+        result
+        for seconds in (0, 0.0003)
+        for result, _ in run_rounds(tmp_path, pace=pace, subject_count=subject_count, seconds_per_row=seconds)
+    )
+    for result in results:
+        assert result.coefficients.tobytes() == expected.coefficients.tobytes()
+        assert result.tasks == expected.tasks
 
 
 def test_under_the_default_noise_a_limited_sites_mean_delta_has_the_direction_of_a_full_ones(tmp_path):
