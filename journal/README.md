@@ -93,6 +93,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [round-bytes](round-bytes.md) | The step and the update at 1 Mbps, part by part |
 | | [slow-link-critical-path](slow-link-critical-path.md) | Overlapping and shortening the transfers of a round at 1 Mbps |
 | | [speed-of-0.5.0](speed-of-0.5.0.md) | The manual's speed figures beside 0.4.3's, and the misses |
+| | [figures-of-0.6.0](figures-of-0.6.0.md) | The figures of a site and of serving beside 0.5.0's |
 | | [flower-and-flare](flower-and-flare.md) | The method and all runs of the comparison |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
@@ -143,6 +144,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |
 | | [shared-round-decisions](shared-round-decisions.md) | One set of round decisions for the leader and the in-process federation |
+| | [replaced-tests](replaced-tests.md) | An independent check of the tests of 0.5.0 that were removed or changed |
 | | [source-size](source-size.md) | What could be removed from the source, and what could not |
 | | [checker-missed-a-brief-rollback](checker-missed-a-brief-rollback.md) | The checker missed a brief rollback |
 | | [load-test-violations](load-test-violations.md) | Two violations of an independent load test were its own errors |
