@@ -31,3 +31,15 @@ One run each of `python -m benchmarks.exposure COHORT --cycle-count 1`, on `hosp
 | The only validation positive | 24 / 24 | .63 / .60 (.48 / .45) | .54 / .60 (.56 / .44) |
 
 The standard errors are about .05, .02, .10 and .05. The path's gradient alone gives .60 / .58 for the rare task.
+
+## Budgets at all sites in release 0.6.0
+
+The manual's table was measured again at 6885fce2. Its mean AUROC fell from .717 to .706 at ε = 8, from .659 to .623 at ε = 3, and from .522 to .512 at ε = 1. So ε = 3 was repeated.
+
+| Code | Mean AUROC with seeds 0 and 1 | Outcomes at chance |
+|---|---|---|
+| Release 0.5.0; seed 0 is its manual's figure | .659, .675 | 3, 2 |
+| 1f69a036, before the coordinator chose the budgets' weights | .644, .600 | 4, 6 |
+| With the later fixes | .623, .645 | 4, 2 |
+
+One head that ends at chance moves the mean by up to .02, so two seeds do not establish the loss of about .03. But all four later runs are below both of 0.5.0, and the loss would predate 1f69a036. Its cause was not found.

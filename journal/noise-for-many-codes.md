@@ -86,6 +86,21 @@ A round of "40m" took three minutes on one core, so no whole cycle was run.
 One cycle then gave .71 / .70 against .76 / .76, and the rare task's AUROC fell from .837 to .793. It misses the target at nine times the tolerated cost, so it is not in the tree.
 `test_the_sums_hide_the_positives_of_a_rare_task` is back as an expected failure.
 
+## A whole cycle of "40m" (open)
+
+It was first run for release 0.6.0, at 53439dea, with `--encoder 40m --cycle-count 1 --probe-count 0`. That took 47 minutes on three shared cores. Both encoders have cohort 11, seed 0, 26 rounds, and 121 / 99 targets after one / repeated absences.
+
+| Encoder | All sums | A viewer | A viewer without the encoder's steps | Control | Rare task's AUROC |
+|---|---|---|---|---|---|
+| "small" | .78 / .74 | .64 / .58 | | .55 / .55 | .835 |
+| "40m" | **.95 / .85** | **.94 / .74** | .64 / .58 | .56 / .56 | .834 |
+
+After two rounds, "40m" had .70, and .66 for a viewer who has both rounds' steps. So two rounds had understated it by far. The best single statistic is the expansion's step, with .89, and the projection's has .81.
+A site that misses every second round is less exposed, so the cause is presence, not absence. Each round probably shows the same subjects' gradients in a new subspace, where the other positives are an independent disturbance. That was reasoned, not measured.
+
+The result came after the release's learning was frozen, so no fix was tried. The expected failure in `tests/benchmarks/test_exposure_observer.py` runs only "small".
+The first thing to try is to keep a task with few events out of the hashed matrices: on this cohort, "40m" scores no higher than "small".
+
 ## Figures that left the manual
 
 They were not measured again for release 0.5.0.
