@@ -2,12 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from tests.site.federation import wait_for_installation
 from tests.site.test_export import check_export, wait_for_retention
-from tests.support.open_bugs import mark_open_bug
 
 
-@mark_open_bug("a site installs a version before it downloads the manifest that an export needs")
+@pytest.mark.xfail(
+    strict=False,  # A race: a poll can bring the manifest, and the site can store it before the stop.
+    raises=AssertionError,
+    reason="a site installs a version before it stores the manifest that an export needs",
+)
 async def test_a_stopped_site_exports_the_version_that_it_has_installed(start_federation):
     federation = await start_federation()
     federation.start_site(site := await federation.enroll_site())
