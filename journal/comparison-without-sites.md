@@ -14,7 +14,7 @@
 
 1. A task has an outage if a comparison and the round before it both lack sites of the served head with over 5% of the subjects. Two rounds are required so that absences which change in every round do not count. There is then no early promotion, because an unfinished head has no `sites` mismatch. A first version allowed it for a changed task, and served a mean of -.17 for .25 without a mark.
 2. If a `shift` challenger is discarded, the served heads of the changed tasks no longer count as fitted to the sites that the comparison lacked. Over 5% of the subjects give a `sites` mismatch, and their return starts a cycle.
-3. A site whose first round of a cycle comes after that cycle's end keeps its revision.
+3. A site whose first round of a cycle comes after that cycle's end keeps its revision. A retest found that such a site then started a `shift` cycle at each return, without a backoff. After a failed `shift` cycle, the task's next one now has the backoff of other attempts. That also delays another site's revision of the same task.
 
 | Option | Why not (none was built) |
 |---|---|

@@ -113,6 +113,24 @@ def test_a_site_reports_its_revision_after_a_discarded_cycle_that_it_has_missed(
     assert federation.state.cycle.revised_tasks == ("days",)
 
 
+def test_a_revised_site_that_misses_every_cycle_gets_a_backoff(tmp_path):
+    def create_small_rows(seed):
+        return create_rows(100, {"days": define_value(0)}, seed=seed)
+
+    federation = create_federation(tmp_path, {"days": REGRESSION}, map(create_small_rows, range(4)))
+    finish_cycle(federation)
+    federation.set_dataset("site-00", split_subjects(create_small_rows(9)))
+    for _ in range(6):
+        federation.run_round()
+        federation.run_round(absent_sites=ABSENT_SITES)
+        if federation.state.cycle.has_ended:
+            break
+        finish_cycle(federation, absent_sites=ABSENT_SITES)
+    else:
+        raise AssertionError("each of 6 returns has started a cycle")
+    assert federation.state.cycle.attempts and federation.manifest.heads["days"].state == "stale"
+
+
 def test_a_migration_repeats_a_cycle_whose_first_rounds_lacked_a_task(tmp_path):
     """The head catches up with the encoder, which has not learned the task's features."""
     migrating = MigratingFederation(tmp_path)

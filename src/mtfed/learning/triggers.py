@@ -43,12 +43,17 @@ def find_reason(state: LearnerState, context: PlanningContext) -> CycleReason | 
         return CycleReason.SETTINGS
     if cycle.next_reason and (cycle.has_ended or state.is_migrating):
         return cycle.next_reason
-    due_tasks = _list_lacking_tasks(cycle, context) - _list_deferred_tasks(cycle, context)
+    deferred_tasks = _list_deferred_tasks(cycle, context)
+    due_tasks = _list_lacking_tasks(cycle, context) - deferred_tasks
     if _list_new_tasks(state, context) or any(not base.heads[task].changed_version for task in due_tasks):
         return CycleReason.NEW_TASK
     if _list_grown_tasks(cycle, context):
         return CycleReason.GROWTH
-    if list_shifted_tasks(state) or any(
+    # A site that has missed a `shift` cycle reports its revision again, which must not bypass the backoff.
+    repeated_tasks = deferred_tasks.intersection(
+        cycle.changed_tasks if cycle.reason is CycleReason.SHIFT else ()
+    )
+    if list_shifted_tasks(state) - repeated_tasks or any(
         "definition" in (base.heads[task].mismatches or ()) for task in due_tasks
     ):
         return CycleReason.SHIFT
