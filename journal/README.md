@@ -343,6 +343,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
 - [OMOP appends lost stays and kept corrected rows](identifiers-judged-by-table.md)
 - [Nightly OMOP exports that were numbered from 1 deleted earlier nights](identifiers-numbered-from-1.md)
+- [An idle replica never found that it could not reach its peers](idle-replica-never-probed.md)
 - [The import ignored a column of text results, and merged two wide columns](ignored-text-and-repeated-columns.md)
 - [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)

@@ -345,14 +345,18 @@ class SiteMonitor:
     async def _report_to_peer(self, name: str) -> NoReturn:
         """Send the changes, and the whole table to a peer that has restarted."""
         unreported_sites = self._unreported_sites[name]
-        observer_id = None
+        observer_id, sent_at = None, time.monotonic()
         while True:
             await self._checked.wait(_IDLE_INTERVAL_SECONDS)
             is_silent = time.monotonic() > self._contact_times.get(name, -math.inf) + _SILENT_PEER_SECONDS
             is_round_running = self._view.round.state is not RoundState.FINISHED
-            if not (unreported_sites or is_round_running or is_silent or name in self._unreachable_peers):
+            # The peer's own reports do not show that this replica can reach it.
+            is_probe_due = (
+                name in self._unreachable_peers or time.monotonic() > sent_at + _IDLE_INTERVAL_SECONDS
+            )
+            if not (unreported_sites or is_round_running or is_silent or is_probe_due):
                 continue
-            site_ids = list(unreported_sites)
+            site_ids, sent_at = list(unreported_sites), time.monotonic()
             unreported_sites.clear()
             if (response := await self._exchange_reports(name, site_ids)) is None:
                 unreported_sites.update(site_ids)
