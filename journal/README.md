@@ -307,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
 - [Failures within the documented limits](failures-within-the-limits.md)
 - [Changing absences hid a falling score](fall-hidden-by-absences.md)
+- [A calibrated head raised the calibration alert](false-calibration-alert.md)
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [Correct sites were told that their labels are wrong](false-label-alarms.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)

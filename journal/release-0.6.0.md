@@ -4,7 +4,7 @@
 
 1. **Do P1 to P6 hold with 1,000 real sites when a power loss drops unsynced writes?** Since 0.5.0, the key holders' selection, the drain, the transfers, the failover of the optimizer and the label check have changed.
    One machine has neither the memory for 1,000 site processes nor a way to drop unsynced writes. Three replicas, an observer and 20 machines with 50 sites each answer it.
-   The first run precedes the last fixes, so that what it finds can still be fixed, and the second has the released source.
+   The first run precedes the last fixes, so that what it finds can still be fixed, and the second follows them.
 2. **What is the time to target of the released source with 240 sites of "40m"?** The README's figures predate the damping of noisy training heads, which only a proxy in one process has measured.
    Each site needs a core, so this takes 3 replicas and 30 machines with 8 cores.
 
@@ -74,3 +74,20 @@ The record has 63 versions and 63,805 updates. One round was refused, after all 
 - **A correct site with a budget was flagged as faulty**, in one of its updates. The limit of its gradient ignored the budget's noise, which is fixed.
 - The judge's rule on the heads' quorums failed 567 times, because the record lacked the registrations of the sites without a budget: a first start had failed for a missing package, and its records were deleted with it. So this run does not check that rule. No other rule of P1 to P6 failed.
 - Two rare heads ended `stale`, as the README describes: one after a site with a budget had missed two finishing rounds, and one for the budgets' noise in its mean.
+
+## 1,000 sites, after the last fixes
+
+A model that had written none of the product ran it at 94409276, with seed 77213 and 10 machines of 100 sites. Two small fixes came later: a revision's backoff, and [the probes of an idle replica](idle-replica-never-probed.md).
+The leader lost power three times, and so did all replicas at once, one of those times with all sites. Other power losses hit a replica with a capped disk, a partitioned one, and 400 sites. There were two partitions and two pauses.
+
+**The judge found no violation of any rule** in 41 versions, 39,481 updates and 121,079 reads. Six heads fell below their quorum, and were stale and unchanged. One round was refused, because a partition cut off two key holders. The longest time between commits was 51 s.
+The audit and ten sites' audits passed. No site was flagged, suspended or withheld a task, and no cycle started without a cause.
+
+- One [calibration alert was false](false-calibration-alert.md).
+- Six of the 18 heads ended `stale` for the budgets' noise in their mean, against one in the first run. Whether they were miscalibrated was not measured.
+- The run had no empty, old or corrupt disk, no second copy of a site, and no decision on a challenger. The audit recomputed only the last three versions, which followed the faults.
+
+## Installation and upgrade
+
+A wheel and a git URL each installed into a new environment, and ran `mtfed demo --sites 8` without a violation.
+An independent test upgraded real federations of all six earlier releases, those of 0.5.0 in each phase of a cycle. It found four bugs, all from 0.5.0: [a pending migration](pending-migration-of-an-earlier-release.md) and false marks after `exclude-absent` are fixed, and the README lists the other two.

@@ -8,6 +8,7 @@ from mtfed.learning.state import read_state
 from mtfed.model.training.validation import add_validation_terms
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import Federation
+from tests.support.open_bugs import mark_open_bug
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
 
 SITE_IDS = [f"site-{index:02}" for index in range(30)]
@@ -48,6 +49,12 @@ def test_a_healthy_task_raises_no_alert_and_its_last_scored_version_is_the_best(
     assert not run_cycle(federation, seed=seed + 4, subject_count=subject_count)
     best_versions = find_best_versions(federation.manifest).values()
     assert {best.version for best in best_versions} == {federation.manifest.version - 1}
+
+
+@mark_open_bug("the limit of the calibration's z-score does not allow for the number of tasks and reports")
+def test_a_calibrated_task_with_an_unusual_draw_raises_no_alert():
+    """Of the seeds, about 1 in 1,000 has such a draw."""
+    assert not run_cycle(create_federation(BINARY), seed=15, subject_count=36)
 
 
 @pytest.mark.parametrize(
