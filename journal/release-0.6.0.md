@@ -66,6 +66,8 @@ All 282 cases ran once at 6885fce2, before the last fixes, on an overloaded mach
 - `data/12`, case `midnight`, meets the new question about a changed result. A copy that answers it with `--changed-results replace` holds.
 - `training/4`, case `early-censoring`, ran twice. The mean risk was 0.82 and 0.93 of the true one, and the limit is 0.83. So it **fails now and then**; the README lists that bias.
 
+At fd3ad53e, the 110 cases of imports, serving and reviews ran again, and 29 of masking and training. All hold, except the same `data/12`. The other 143 did not run on the final source.
+
 ## 1,000 sites, before the last fixes
 
 At 6885fce2 with seed 9104, 250 privacy budgets, and 40 ms and 2% loss on what the sites send. The faults were power losses of the leader, of a replica while all disks were capped at 300 operations a second, of all replicas, of 100 sites, and of all replicas with all sites, a one-way partition and a pause.
@@ -89,5 +91,5 @@ The audit and ten sites' audits passed. No site was flagged, suspended or withhe
 
 ## Installation and upgrade
 
-A wheel and a git URL each installed into a new environment, and ran `mtfed demo --sites 8` without a violation.
+A wheel and a git URL each installed into a new environment, and ran `mtfed demo --sites 8` without a violation. So did `make demo` in a fresh clone.
 An independent test upgraded real federations of all six earlier releases, those of 0.5.0 in each phase of a cycle. It found four bugs, all from 0.5.0: [a pending migration](pending-migration-of-an-earlier-release.md) and false marks after `exclude-absent` are fixed, and the README lists the other two.
