@@ -66,7 +66,7 @@ All 282 cases ran once at 6885fce2, before the last fixes, on an overloaded mach
 - `data/12`, case `midnight`, meets the new question about a changed result. A copy that answers it with `--changed-results replace` holds.
 - `training/4`, case `early-censoring`, ran twice. The mean risk was 0.82 and 0.93 of the true one, and the limit is 0.83. So it **fails now and then**; the README lists that bias.
 
-At fd3ad53e, the 110 cases of imports, serving and reviews ran again, and 29 of masking and training. All hold, except the same `data/12`. The other 143 did not run on the final source.
+At fd3ad53e, the 110 cases of imports, serving and reviews ran again, and 29 of masking, training and operations. All hold, except the same `data/12`. The other 143 did not run on the final source.
 
 ## 1,000 sites, before the last fixes
 
